@@ -9,7 +9,18 @@ import pytest
 from benchmarks.fusion import Fleet, encode_measurements
 from benchmarks.worlds import World, create_matrix
 from spectrum_watch.errors import ProtocolError
-from spectrum_watch.recovery.covariance.fusion import CovarianceIteration, create_query, plan_scan
+from spectrum_watch.recovery.covariance.blocks import (
+    WEIGHTS_PER_TERM,
+    Blocks,
+    pad_blocks,
+    score_blocks,
+)
+from spectrum_watch.recovery.covariance.fusion import (
+    CovarianceIteration,
+    build_covariance_map,
+    create_query,
+    plan_scan,
+)
 from spectrum_watch.recovery.covariance.profile import ProfileLearner
 from spectrum_watch.recovery.covariance.query import (
     MAX_QUERIED_COUNT,
@@ -20,7 +31,7 @@ from spectrum_watch.recovery.covariance.query import (
 from spectrum_watch.recovery.covariance.reference import compute_terms
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.pursuit import LocalPursuit
-from spectrum_watch.recovery.query import LEVEL_OFFSET_DB
+from spectrum_watch.recovery.query import LEVEL_OFFSET_DB, MAX_WEIGHT, MIN_WEIGHT
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.simulation.matching import ListedFrame, MapMatcher
@@ -32,6 +43,7 @@ from tests.recovery.test_fuzzed_queries import SHAPES, check_answer, generate_va
 RECEIVER_COUNT, PROJECTION_COUNT, CHANNEL_COUNT = 300, 32, 512
 SHAPE = Shape(PROJECTION_COUNT, CHANNEL_COUNT)
 CARRIERS = np.arange(5, 485, 8)
+BLOCK_CHANNELS = np.flatnonzero(np.arange(480) % 48 // 16 == 1)
 WARM_FRAME_COUNT = 120
 
 
@@ -200,6 +212,68 @@ def test_new_emitter_is_listed_in_its_first_frame_at_the_stated_limit(matrices):
     assert counts[-3] < 20
 
 
+def generate_block_frames(matrices, channels, count, seed=0, correlation=0.0):
+    """Return frames in which each block of 16 channels reaches about a tenth of the receivers."""
+    is_near = np.random.default_rng(0).random((len(matrices), CHANNEL_COUNT // 16)) < 0.1
+    generator = np.random.default_rng([2, seed])
+    fading = generator.standard_normal((count, len(matrices), len(channels)))
+    fading = correlation**0.5 * fading[0] + (1 - correlation) ** 0.5 * fading
+    amplitudes = 5 * fading * is_near[:, channels // 16]
+    frames = np.einsum("lmk,flk->flm", matrices[:, :, channels], amplitudes, optimize=True)
+    return (frames + generator.standard_normal(frames.shape)).astype(np.float32)
+
+
+def measure_blocks(fleet, frames, start=0):
+    """Return an iteration per frame, with the profile of all BLOCK_CHANNELS."""
+    profile, iterations = encode_channels(pad_blocks(BLOCK_CHANNELS, CHANNEL_COUNT)), []
+    for index, frame in enumerate(frames, start):
+        query = plan_scan(SHAPE, CovarianceQuery(profile, index), RECEIVER_COUNT)
+        total = fleet.collect(query, encode_measurements(frame))
+        iterations.append(CovarianceIteration(SHAPE, query, total))
+    return iterations
+
+
+@pytest.mark.parametrize("has_hopper", [False, True])
+def test_second_sums_list_weak_blocks(matrices, has_hopper):
+    fleet, frames = Fleet(matrices), generate_block_frames(matrices, BLOCK_CHANNELS, 100)
+    last = measure_blocks(fleet, frames)[-1]
+    fleet.profile, fleet.frame_index = last.query.encoded_channels, len(frames)
+    solution = fleet.solve(frames[-1] + 1.5 * has_hopper * matrices[:, :, 500])
+    channels = solution.occupancy.channels
+    assert (solution.iteration_count, 500 in channels) == (1 + has_hopper, has_hopper)
+    assert set(channels) <= {500, *BLOCK_CHANNELS}
+    assert len(channels) > np.sum(last.scores >= last.threshold_sigma) + 0.2 * len(BLOCK_CHANNELS)
+
+
+@pytest.mark.parametrize("correlation", [0, 0.9])
+@pytest.mark.parametrize("later_count", [1, 60])
+def test_stopped_channels_of_a_block_have_the_null_law(matrices, correlation, later_count):
+    fleet, stopped = Fleet(matrices), BLOCK_CHANNELS[::3]
+    remaining = np.setdiff1d(BLOCK_CHANNELS, stopped)
+    measure_blocks(fleet, generate_block_frames(matrices, BLOCK_CHANNELS, 60, 0, correlation))
+    frames = generate_block_frames(matrices, remaining, later_count, 1, correlation)
+    last = measure_blocks(fleet, frames, 60)[-1]
+    votes, (indices, count_indices) = last.total.votes[last.query.channels], last.blocks
+    counts = votes[count_indices] / MIN_WEIGHT
+    sums = (votes[indices] - MIN_WEIGHT * counts) / WEIGHTS_PER_TERM
+    scores = (sums - counts) / np.sqrt(counts * SHAPE.term_variance)
+    scores = scores[np.isin(last.query.channels[indices], stopped)]
+    assert counts.min() >= 10
+    assert scores.mean() < 0.4
+    assert scores.max() < 4
+    assert not set(build_covariance_map(last, last).channels) & set(stopped)
+
+
+@pytest.mark.parametrize("count", [0, 1, 20, 300])
+def test_one_receiver_cannot_list_a_channel_of_a_block(count):
+    """The others' terms are three standard deviations above their mean."""
+    others = count + 3 * (count * SHAPE.term_variance) ** 0.5
+    vote = MIN_WEIGHT * count + WEIGHTS_PER_TERM * others + MAX_WEIGHT
+    votes = np.array([MIN_WEIGHT * count, vote], np.uint32)
+    scores, _ = score_blocks(SHAPE, Blocks(np.array([1]), np.array([0])), votes, RECEIVER_COUNT)
+    assert scores.tolist() == [0]
+
+
 def test_band_of_channels_under_the_limit_is_unresolved(matrices):
     frames = generate_frames(matrices, np.arange(100, 300), 60, shadowing_db=0)
     result = Fleet(matrices).solve_stream(frames)[-1].occupancy
@@ -223,7 +297,7 @@ def test_untrained_kernel_equals_the_reference(matrices, range_db):
     frames = amplitudes @ matrices[0][:, CARRIERS[:8]].T + generator.normal(size=(50, 32))
     frames, query = frames.astype("<f4"), CovarianceQuery(encode_channels(CARRIERS), 0).encoded
     codes = [list(pursuit.answer_query(query, row.tobytes())[: len(CARRIERS)]) for row in frames]
-    terms = compute_terms(pursuit.matrix.columns, CARRIERS, frames[:0], frames.astype(float))
+    terms = compute_terms(pursuit.matrix.columns, CARRIERS, 0.0 * CARRIERS, frames.astype(float))
     assert np.abs(codes - 255 * np.sqrt(terms[:, CARRIERS] / PROJECTION_COUNT)).max() < 1
 
 

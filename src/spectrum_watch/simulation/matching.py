@@ -34,7 +34,7 @@ MAX_LEVEL_ERROR_DB = 40.0
 MAX_EQUAL_LEVEL_ERROR_DB = 1.0
 """Within this, the fleet's models are as good as the reference's, and scores are comparable."""
 MAX_SCORE_RATIO = 1.3
-"""Between the sums of the listed channels' scores, in either direction."""
+"""Between the sums of the strong channels' scores, in either direction."""
 _MAX_GROUP_SIZE = 32
 
 
@@ -104,17 +104,20 @@ class MapMatcher:
         assert item.residual_level_db is not None
         shape, scores, listed = self._reference.shape, result.scores[row], list(item.channels)
         if self._get_active_channels(item.source_index) is None:
-            is_supported = bool((scores[listed] >= MIN_SUPPORT_SIGMA).all())
+            best_scores = np.maximum(scores, result.block_scores[row])
+            is_supported = bool((best_scores[listed] >= MIN_SUPPORT_SIGMA).all())
         else:
             is_supported = not self.contradicts_truth(item)
         deficit_db = item.residual_level_db - result.levels_db[row]
         if not is_supported or abs(deficit_db) > MAX_LEVEL_ERROR_DB:
             return False
+        threshold = compute_threshold_sigma(shape, int(result.contributor_counts[row]))
         if abs(deficit_db) <= MAX_EQUAL_LEVEL_ERROR_DB:
-            totals = sum(item.scores), scores[listed].sum()
+            # A weaker channel's score can be that of a block's second sum.
+            is_strong = scores[listed] >= REQUIRED_SCORE_FACTOR * threshold
+            totals = np.sum(item.scores, where=is_strong), scores[listed].sum(where=is_strong)
             if max(totals) > MAX_SCORE_RATIO * min(totals):
                 return False
-        threshold = compute_threshold_sigma(shape, int(result.contributor_counts[row]))
         # A map from young models states a higher level, and so a higher detection limit.
         required_score = REQUIRED_SCORE_FACTOR * threshold * 10 ** (max(deficit_db, 0) / 10)
         return set(np.flatnonzero(scores >= required_score).tolist()) <= set(listed)

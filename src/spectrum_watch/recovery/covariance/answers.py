@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numba.extending import register_jitable
 
+from spectrum_watch.recovery.covariance.blocks import propose_block_terms
 from spectrum_watch.recovery.covariance.model import (
     BLOCK_ROW_COUNT,
     MAX_POWER,
@@ -188,6 +189,10 @@ def write_covariance_answer(
         magnitude = UNIT_MAGNITUDE * math.sqrt(projection_count * terms.shares[index])
         scan_workspace[terms.channels[index]] = int(magnitude)
     threshold = words[1] / THRESHOLD_CODES_PER_TERM * UNIT_MAGNITUDE**2
+    if not words[6]:
+        propose_block_terms(
+            channels, terms.shares, model.powers, projection_count, threshold, scan_workspace
+        )
     size += write_proposals(scan_workspace, channel_count, threshold, words[2] + 0, output[size:])
     return int(size)
 

@@ -1,7 +1,8 @@
 """The solver's side of the covariance method: one or two queries, and the map that they prove.
 
 The first query measures the profile and scans for other channels. If any stands out, the second
-measures both. A channel is listed only if its exact score in the last one passes SOMP's threshold.
+measures both. A channel is listed only if its exact score in the last one passes SOMP's threshold,
+over all contributors or over those of `blocks.py`.
 """
 
 import math
@@ -11,6 +12,7 @@ from functools import cached_property
 
 import numpy as np
 
+from spectrum_watch.recovery.covariance.blocks import Blocks, list_blocks, score_blocks
 from spectrum_watch.recovery.covariance.query import (
     MAX_QUERIED_COUNT,
     CovarianceQuery,
@@ -70,6 +72,14 @@ class CovarianceIteration:
         sums = self.total.moments[: len(self.query.channels)] * unit
         return (sums - count) / math.sqrt(count * self.shape.term_variance)
 
+    @property
+    def blocks(self) -> Blocks:
+        """The channels with a second sum. A handover's many steps would bias that."""
+        query = self.query
+        is_summed = query.proposal_threshold and not query.confirmed
+        channels = query.channels.tobytes() if is_summed else b""
+        return list_blocks(channels, self.shape.projection_count)
+
     @cached_property
     def vote_deviations(self) -> Floats:
         """Every channel's vote in the same unit, or 0 for the query's channels."""
@@ -104,6 +114,8 @@ def plan_measurement(scanned: CovarianceIteration) -> CovarianceQuery:
     ranking = np.argsort(-deviations[candidates], kind="stable")
     count = min(_MAX_CANDIDATE_COUNT, MAX_QUERIED_COUNT - len(query.channels))
     channels = np.union1d(query.channels, candidates[ranking[:count]])
+    if len(scanned.blocks.indices):  # Only a scan carries the second sums.
+        return replace(query, encoded_channels=encode_channels(channels))
     return create_query(query, channels, query.channels[list(query.confirmed)])
 
 
@@ -166,12 +178,20 @@ def encode_evidence(iterations: Sequence[CovarianceIteration]) -> bytes:
 
 def build_covariance_map(scanned: CovarianceIteration, last: CovarianceIteration) -> Occupancy:
     shape, count, moments = last.shape, last.contributor_count, last.total.moments
-    rows, coarse_count = np.flatnonzero(last.scores >= last.threshold_sigma), len(last.scores) + 1
-    scores, unit = last.scores[rows], shape.projection_count / MAX_COARSE_CODE**2
-    excesses = scores * math.sqrt(count * shape.term_variance)
+    scores = np.where(last.scores >= last.threshold_sigma, last.scores, 0.0)
+    counts = np.full(len(scores), count)
+    if len((blocks := last.blocks).indices):
+        votes = last.total.votes[last.query.channels]
+        block_scores, block_counts = score_blocks(shape, blocks, votes, count)
+        is_new = scores[blocks.indices] == 0
+        indices = blocks.indices[is_new]
+        scores[indices], counts[indices] = block_scores[is_new], block_counts[is_new]
+    rows, coarse_count = np.flatnonzero(scores), len(scores) + 1
+    scores, counts, unit = scores[rows], counts[rows], shape.projection_count / MAX_COARSE_CODE**2
+    excesses = scores * np.sqrt(counts * shape.term_variance)
     spreads = moments[coarse_count + rows] * unit**2 - 2 * excesses
     spreads -= count * (1 + shape.term_variance)
-    supporter_counts = np.rint(excesses**2 / np.maximum(spreads, excesses**2 / count)).clip(1)
+    supporter_counts = np.rint(excesses**2 / np.maximum(spreads, excesses**2 / counts)).clip(1)
     levels = decode_level_column(last.total.levels, last.query.layout, 1)
     level_code = moments.item(2 * coarse_count) / count
     occupied_count = max(_count_occupied_channels(scanned, last), shape.max_support_size)

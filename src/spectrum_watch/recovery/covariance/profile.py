@@ -6,6 +6,7 @@ channel to a map, and a frame that is not dense still gets SOMP's.
 
 import numpy as np
 
+from spectrum_watch.recovery.covariance.blocks import pad_blocks
 from spectrum_watch.recovery.covariance.fusion import EVIDENCE_CODES_PER_SIGMA
 from spectrum_watch.recovery.covariance.query import encode_channels
 from spectrum_watch.recovery.crowding import CrowdingMonitor
@@ -110,4 +111,6 @@ class ProfileLearner:
         if (surplus := len(channels) - min(MAX_PROFILE_SIZE, len(self._means) // 2)) > 0:
             weakest = np.argsort(self._means[channels], kind="stable")[:surplus]
             self._is_member[channels[weakest]] = False
-        self._profile = encode_channels(np.flatnonzero(self._is_member))
+        self._profile = encode_channels(
+            pad_blocks(np.flatnonzero(self._is_member), len(self._means))
+        )

@@ -18,7 +18,7 @@ An answer uses the codes of `recovery/query.py`, so that aggregators add both ki
     uint8     the dependence of the matrix's terms
     uint16    the level of the noise and interference that remain after whitening
     uint16    the front end's code
-    bits      the scan, if any. It proposes none of the query's channels
+    bits      the scan, if any. Its proposals of the query's channels are those of `blocks.py`
 """
 
 import struct

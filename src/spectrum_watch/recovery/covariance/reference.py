@@ -16,6 +16,7 @@ from spectrum_watch.recovery.covariance.answers import (
     MAX_TERM_FRACTION,
     MIN_STEP_TERM,
 )
+from spectrum_watch.recovery.covariance.blocks import MIN_MEAN_POWER
 from spectrum_watch.recovery.covariance.model import MAX_POWER, MIN_LOADING, MIN_POWER_RATIO
 from spectrum_watch.recovery.covariance.profile import MAX_PROFILE_SIZE
 from spectrum_watch.recovery.kernels.algebra import Columns, Flags, Floats, Integers
@@ -23,6 +24,7 @@ from spectrum_watch.recovery.reference import Reference, flag_valid_measurements
 
 _TYLER_ITERATION_COUNT = 2
 _PROFILE_SIGMA = 4.0
+_NEIGHBOUR_WEIGHTS = np.array([1, 1, 1, 0, 1, 1, 1]) / 6
 
 
 class CovarianceScores(NamedTuple):
@@ -30,6 +32,8 @@ class CovarianceScores(NamedTuple):
 
     scores: Floats
     """Every channel's, in standard deviations above an idle one."""
+    block_scores: Floats
+    """The same over only the receivers that hear the channel's neighbours (`blocks.py`)."""
     levels_db: Floats
     """As `Occupancy.residual_level_db`."""
     contributor_counts: Integers
@@ -60,27 +64,35 @@ def score_frames(
     mask, is_valid = mask & flag_valid_measurements(frames), flag_valid_measurements(training)
 
     def sum_group(receivers: range) -> Floats:
-        sums = np.zeros((len(frames), reference.shape.channel_count + 1))
+        """Return the sums of all terms, of the selected receivers' terms, and their counts."""
+        sums = np.zeros((3, len(frames), reference.shape.channel_count + 1))
         for receiver in receivers:
             if len(rows := np.flatnonzero(mask[:, receiver])):
                 samples = reference.whiten_rows(receiver, training[is_valid[:, receiver], receiver])
                 values = reference.whiten_rows(receiver, frames[rows, receiver])
-                sums[rows] += compute_terms(reference.columns[receiver], profile, samples, values)
+                columns, powers = reference.columns[receiver], np.zeros(sums.shape[2])
+                powers[profile] = estimate_powers(columns[profile].astype(np.float64), samples)
+                terms = compute_terms(columns, profile, powers[profile], values)
+                is_selected = np.convolve(powers, _NEIGHBOUR_WEIGHTS, "same") > MIN_MEAN_POWER
+                sums[0, rows] += terms
+                sums[1, rows] += terms * is_selected
+                sums[2, rows] += is_selected
         return sums
 
     count, stride = frames.shape[1], reference.thread_count
     with threadpool_limits(1), ThreadPoolExecutor(stride) as pool:
         groups = [range(start, count, stride) for start in range(stride)]
-        sums = np.sum(list(pool.map(sum_group, groups)), axis=0)
+        sums, block_sums, block_counts = np.sum(list(pool.map(sum_group, groups)), axis=0)
     counts = np.maximum(mask.sum(axis=1), 1)[:, None]
     scores = (sums[:, :-1] - counts) / np.sqrt(counts * reference.shape.term_variance)
-    return CovarianceScores(scores, sums[:, -1] / counts[:, 0], counts[:, 0])
+    deviations = np.sqrt(np.maximum(block_counts, 1) * reference.shape.term_variance)
+    block_scores = ((block_sums - block_counts) / deviations)[:, :-1]
+    return CovarianceScores(scores, block_scores, sums[:, -1] / counts[:, 0], counts[:, 0])
 
 
-def compute_terms(columns: Columns, profile: Integers, samples: Floats, values: Floats) -> Floats:
+def compute_terms(columns: Columns, profile: Integers, powers: Floats, values: Floats) -> Floats:
     """Return, for each row of one receiver's `values`, every channel's term and then the level."""
     vectors, size = columns[profile].astype(np.float64), values.shape[1]
-    powers = estimate_powers(vectors, samples)
     frame_powers = powers + MAX_POWER * (_select_steps(vectors, values) & (powers < MAX_STEP_POWER))
     precisions = np.linalg.inv(np.eye(size) + (vectors.T * frame_powers[:, None]) @ vectors)
     residuals = (precisions @ values[..., None])[..., 0]
