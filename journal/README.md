@@ -25,6 +25,8 @@
 - [Alternatives to the distributed design](decisions/fusion/alternatives.md)
 - [Answer bytes on distant links](decisions/fusion/answer-bytes.md)
 - [The constants of fusion in 0.9.0](decisions/fusion/constants-0.9.0.md)
+- [A second sum for blocks](decisions/fusion/block-sums.md)
+- [Judging covariance maps](decisions/fusion/judging-covariance-maps.md)
 - [Local steps that keep the null law](decisions/fusion/covariance-local-steps.md)
 - [The covariance method](decisions/fusion/covariance-method.md)
 - [Each map states its detection limit](decisions/fusion/detection-limit.md)

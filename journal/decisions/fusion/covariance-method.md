@@ -40,7 +40,7 @@ A jammer gave maps with no channel that called the band idle down to 35 dB. Thos
 
 On `dense-blocks`, seeds 3 to 6, even the true powers list 13, 57, 47 and 17%. A weak block's excess lies in few receivers, and the sum over 800 buries it.
 A second sum, over the receivers whose Capon ratios of the six neighbouring channels average over 2.5, lists **52, 90, 85 and 43%** (same experiment, `--receiver-count 800`).
-The selection does not use the channel's own column, so the null law should hold; that was not measured. It was not built, for lack of time. It needs a flag per term and a
+The selection does not use the channel's own column, so the null law should hold; that was not measured. It was built [later](block-sums.md). It needs a flag per term and a
 threshold per channel. Selecting by the channel's own power would break the null law under slow fading.
 
 ## What many frames reveal
