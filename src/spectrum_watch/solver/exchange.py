@@ -1,6 +1,8 @@
 """One task of an attempt, the route to each of its receivers, and the sum of their answers."""
 
 from dataclasses import dataclass, field
+from functools import reduce
+from operator import or_
 
 from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Outcome
 from spectrum_watch.protocol.replies import Replies
@@ -53,9 +55,7 @@ class Exchange:
 
     def add_routes(self, assignments: dict[int, int]) -> dict[int, int]:
         """Route the pending receivers that have no route, and return those by aggregator."""
-        unrouted, added = self.replies.pending, {}
-        for receivers in self.routes.values():
-            unrouted &= ~receivers
+        unrouted, added = self.replies.pending & ~reduce(or_, self.routes.values(), 0), {}
         for aggregator, assigned in assignments.items() if unrouted else ():
             if receivers := unrouted & assigned:
                 added[aggregator] = receivers
