@@ -2,6 +2,7 @@
 
 from random import Random
 
+import pytest
 from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId, ReceiverSite, Role
@@ -56,3 +57,17 @@ def test_later_report_replaces_a_pending_one_and_a_closed_link_leaves_none():
     pending.remove_aggregator(other)
     assert list(pending.take_changes()) == [(AGGREGATOR, {0: None, 1: create_health(1)})]
     assert [pending.get_applied_count(node) for node in (AGGREGATOR, other)] == [2, 0]
+
+
+@pytest.mark.parametrize(("aggregator_count", "scale"), [(8, 1), (20, 1), (40, 2), (100, 3)])
+def test_many_aggregators_are_polled_less_often(aggregator_count, scale):
+    configuration = create_configuration(1, 1)
+    machine = Coordinator(configuration, COORDINATOR, Random(0))
+    for number in range(aggregator_count):
+        machine.handle_connect(NodeId(Role.AGGREGATOR, number), 0)
+    now = 0.0
+    while now < 2:
+        now = machine.advance(now)
+    times = [x.sent_at for peer, x in machine.outbox if peer == AGGREGATOR]
+    standby_period_s = configuration.timing.election_timeout_ms / 2000
+    assert times[-1] - times[-2] == pytest.approx(scale * standby_period_s)

@@ -37,7 +37,11 @@ from spectrum_watch.replication.responsiveness import ProcessTimes, read_idle_ti
 
 POLLS_PER_TIMEOUT = 6
 STANDBY_POLL_FACTOR = 3
-"""A standby polls less often, but still finds a silent peer within an election timeout."""
+"""A standby polls less often. In a small fleet it still finds a silent peer within an election
+timeout, and a new leader polls at once."""
+FULL_RATE_AGGREGATOR_COUNT, MAX_POLL_SCALE = 20, 3
+"""Polls are most of a leader's cost, so their intervals grow with the aggregators beyond this
+count. A silent peer is then found later by as much."""
 STATUS_PERIOD_S = 0.25
 MIN_POLL_INTERVAL_S = 0.005
 """New routes are announced by a poll, at once unless the last one is this recent."""
@@ -202,8 +206,9 @@ class Coordinator(StateMachine):
         if now >= self._poll_time:
             routing.judge_links(roster, now)
         unreachable = self._pool.update_usable_solvers(routing.silence)
+        scale = min(max(routing.aggregator_count / FULL_RATE_AGGREGATOR_COUNT, 1), MAX_POLL_SCALE)
         if routing.update_assignments(unreachable, now):
-            self._poll_time = min(self._poll_time, self._polled_at + MIN_POLL_INTERVAL_S)
+            self._poll_time = min(self._poll_time, self._polled_at + scale * MIN_POLL_INTERVAL_S)
         health.follow_assignments(routing.assignments)
         health.update_state(routing.connected, roster, now)
         usable = routing.stably_connected & health.sending_valid & ~health.duplicates
@@ -211,7 +216,7 @@ class Coordinator(StateMachine):
         self._proposer.has_aggregator = bool(routing.assignments)
         if now >= self._poll_time:
             period_s = self._poll_period_s * (1 if self._scheduler else STANDBY_POLL_FACTOR)
-            self._polled_at, self._poll_time = now, now + period_s
+            self._polled_at, self._poll_time = now, now + scale * period_s
             self._poll_aggregators(now)
             poll = SolverPoll(self._create_view(now))
             for number in self._pool.silence.start_poll(now):

@@ -1,7 +1,8 @@
 """Which receivers a coordinator reaches, and through which aggregator. No I/O.
 
 Every receiver has links to two aggregators, and is assigned to exactly one. It leaves its primary
-link when that is closed, silent or slow, and returns once probes have shown it sound for a backoff.
+link when that is closed, silent or slow or its aggregator lags, and returns once probes have shown
+it sound for a backoff.
 """
 
 import math
@@ -34,6 +35,12 @@ STABLE_PERIOD_S = 10.0
 UNSTABLE_DISCONNECT_COUNT = 3
 """An aggregator's link is unstable while it has closed this often within `STABLE_PERIOD_S`."""
 _MEAN_WEIGHT = 1 / 16
+LAGGING_FACTOR, LAGGING_BUDGET_FRACTION, LAGGING_TIME_S = 1.5, 0.1, 0.4
+"""An aggregator lags if its median delay, averaged over this time, exceeds the typical one's both
+by this factor and by this much. Its links are seldom slow for long, but they set the fleet's round
+trip, and many are suspect."""
+MAX_LAGGING_FRACTION = 0.12
+"""Of the aggregators, whose receivers the others can take on without lagging themselves."""
 
 _RECEIVER_TYPE = np.dtype(
     [
@@ -55,6 +62,8 @@ class _AggregatorView:
     primaries: int = 0
     """The members that prefer this aggregator."""
     median_delay_s: float | None = None
+    mean_delay_s: float = 0.0
+    """The recent mean of `median_delay_s`."""
     median_sample_s: float = 0.0
     """Unlike a delay, a sample does not grow while its receiver is cut off."""
     path_delay_s: float = 0.0
@@ -89,6 +98,11 @@ class Routing:
         """The receivers with a link to any aggregator, usable or not. The rest are offline."""
         self.stably_connected = 0
         """Those of `connected` that it also reaches without an unstable link."""
+
+    @property
+    def aggregator_count(self) -> int:
+        """The connected ones, usable or not."""
+        return len(self._views)
 
     @property
     def suspects(self) -> int:
@@ -171,6 +185,7 @@ class Routing:
         )
         receivers["mean_s"] += _MEAN_WEIGHT * (receivers["sample_s"] - receivers["mean_s"])
         medians_s = [view.median_delay_s for view in self._views.values() if view.median_delay_s]
+        lagging = self._find_lagging_primaries(now - self._judged_at)
         decay, self._judged_at = math.exp((self._judged_at - now) / PEAK_DECAY_S), now
         samples_s = [view.median_sample_s for view in self._views.values() if view.median_delay_s]
         self._peak_s = max(decay * self._peak_s, median_low(samples_s or [0.0]))
@@ -179,10 +194,12 @@ class Routing:
         receivers["fast_at"][(receivers["delay_s"] <= limit_s) | ~is_connected] = now
         slow = pack_flags(receivers["fast_at"] < now - limit_s)
         sound = self._get_usable_primaries() & pack_flags(receivers["probe_delay_s"] <= limit_s)
+        sound &= ~lagging
         receivers["faulty_at"][unpack_flags(self._displaced & ~sound, count)] = now
         rested = pack_flags(receivers["faulty_at"] + receivers["backoff_s"] <= now)
         returning = self._displaced & sound & (rested | slow)
-        self._displace_receivers(slow & self._get_usable_backups(), now)
+        if leaving := (slow | lagging) & ~self._displaced:
+            self._displace_receivers(leaving & self._get_usable_backups(), now)
         self._displaced &= ~returning
         self._is_stale |= bool(returning or self.stably_connected != self.connected)
 
@@ -213,6 +230,27 @@ class Routing:
             self._owners[ids] = node.number
             self._receivers["delay_s"][ids] = self._receivers["sample_s"][ids] = 0
         return True
+
+    def _find_lagging_primaries(self, elapsed_s: float) -> int:
+        """Update each `mean_delay_s`. Return the primaries of the aggregators that lag the most."""
+        weight = 1 - math.exp(-elapsed_s / LAGGING_TIME_S)
+        views = {
+            key: x for key, x in self._views.items() if key in self._usable and x.median_delay_s
+        }
+        for view in views.values():
+            # With the limit, neither a past outage nor an overload of the fleet singles one out.
+            delay_s = min(view.median_delay_s or 0.0, self._budget_s)
+            view.mean_delay_s += weight * (delay_s - view.mean_delay_s)
+        if not (max_count := int(MAX_LAGGING_FRACTION * len(views))):
+            return 0
+        usual_s = median_low(view.mean_delay_s for view in views.values())
+        limit_s = max(LAGGING_FACTOR * usual_s, usual_s + LAGGING_BUDGET_FRACTION * self._budget_s)
+        if not (keys := [key for key, view in views.items() if view.mean_delay_s > limit_s]):
+            return 0
+        vacated = set(self.list_slow_aggregators())
+        others = sorted(set(keys) - vacated, key=lambda key: (-views[key].mean_delay_s, key))
+        chosen = vacated.intersection(keys).union(others[: max(max_count - len(vacated), 0)])
+        return sum(views[key].primaries for key in chosen)
 
     def _update_primaries(self, receivers: int) -> None:
         """A receiver whose primary changes with the list of aggregators also changes a link."""
