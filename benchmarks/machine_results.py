@@ -1,7 +1,8 @@
 """The files of `benchmarks.separate_machines`, and their report."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
+from statistics import median
 
 import msgspec
 from msgspec import Struct
@@ -39,7 +40,7 @@ class Result(Struct):
 
 
 class MachineUsage(Struct):
-    """One run on one machine. The last two have a key for each server, and for each other group."""
+    """One run on one machine."""
 
     host: str
     core_count: int
@@ -47,7 +48,9 @@ class MachineUsage(Struct):
     unused: dict[str, float]
     cores: dict[str, float]
     received_mb: dict[str, float]
-    """Per second."""
+    """Per second. It and `cores` have a key for each server, and for each other group."""
+    scheduling: dict[str, float]
+    """The means of `SchedulingProbes`."""
 
     def format_shares(self) -> str:
         idle, steal = (
@@ -75,8 +78,10 @@ def describe_result(result: Result) -> str:
 
 
 def describe_usage(machines: list[MachineUsage]) -> str:
-    totals, busiest = Counter(), {}
+    totals, busiest, means = Counter(), {}, defaultdict(list)
     for usage in machines:
+        for name, mean in usage.scheduling.items():
+            means[name].append(mean)
         for name, cores in usage.cores.items():
             totals[role := name.partition("-")[0]] += cores
             if cores > busiest.get(role, (MIN_CORES,))[0] and role != name:
@@ -90,6 +95,8 @@ def describe_usage(machines: list[MachineUsage]) -> str:
         (
             "  cores: " + ", ".join(f"{role} {x:.2f}" for role, x in totals.most_common()),
             "busiest: " + ", ".join(text for _, text in sorted(busiest.values(), reverse=True)),
+            "median/highest machine: "
+            + ", ".join(f"{name} {median(x):.1f}/{max(x):.1f}" for name, x in means.items()),
             f"largest clock offset: {offset_ms:.2f} ms ({host})",
             f"busy/stolen % of {len(machines)} machines: "
             + ", ".join(usage.format_shares() for usage in machines),

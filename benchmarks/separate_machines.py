@@ -31,6 +31,7 @@ import msgspec
 from threadpoolctl import threadpool_limits
 
 from benchmarks.machine_clocks import ClockLink
+from benchmarks.machine_probes import SchedulingProbes
 from benchmarks.machine_results import MachineUsage, Plan, Result, describe_result, print_report
 from spectrum_watch.api import OccupancyMap
 from spectrum_watch.client.subscriber import GatewayUnavailableError
@@ -164,7 +165,7 @@ def run_nodes(
     receiver_ids = [node.number for node in nodes if node.role is Role.RECEIVER]
     source = ScenarioSource(Scenario(options.scenario, plan.seed))
     supervisor = Supervisor(cluster, nodes, requires_all_nodes=False)
-    offsets_ms, previous = [], None
+    offsets_ms, previous, probes = [], None, SchedulingProbes()
 
     def wait_until(unix_time: float) -> None:
         while (delay_s := unix_time - time.time()) > 0:
@@ -197,14 +198,14 @@ def run_nodes(
                 path.name: "receivers" if node.role is Role.RECEIVER else str(node)
                 for node, path in find_processes(cluster).items()
             }
-            totals = read_totals(names)
+            totals, means = read_totals(names), probes.take_means()
             if previous:
                 elapsed_s = totals["machine"]["time"] - previous["machine"]["time"]
                 rates = (
                     {name: x / elapsed_s for name, x in (totals[key] - previous[key]).items()}
                     for key in ("machine", "cores", "received_mb")
                 )
-                usage = MachineUsage(options.host, os.cpu_count(), max(offsets_ms), *rates)
+                usage = MachineUsage(options.host, os.cpu_count(), max(offsets_ms), *rates, means)
                 path = options.output_directory / f"usage-{index}-{options.host}.json"
                 path.write_bytes(msgspec.json.encode(usage))
             previous = totals

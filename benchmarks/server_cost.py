@@ -46,6 +46,7 @@ from spectrum_watch.protocol.radio_conditions import RadioCondition
 from spectrum_watch.protocol.records import MapRecord
 from spectrum_watch.receiver.clock import MAX_PROBE_PERIOD_S
 from spectrum_watch.recovery.matrix import ENTRY_HASH_BYTES, GEOMETRY_HASH_BYTES
+from spectrum_watch.replication.responsiveness import ProcessTimes
 from spectrum_watch.simulation.geography import create_locations
 from spectrum_watch.simulation.links import assign_links
 from spectrum_watch.solver.machine import Solver
@@ -74,6 +75,7 @@ class Process:
     machine: StateMachine
     inbox: list[Callable[[float], None]] = field(default_factory=list)
     busy_until: float = 0.0
+    running_s: float = 0.0
     wake_time: float = math.inf
     steps_s: list[float] = field(default_factory=list)
     received_bytes: int = 0
@@ -131,6 +133,13 @@ class Simulation:
     def _read_wall_clock(self) -> float:
         return self._epoch_s + self.now
 
+    def _read_cpu_time(self) -> float:
+        return time.thread_time()
+
+    def _finish_answers(self, ids: np.ndarray, arrival_times: np.ndarray) -> np.ndarray:
+        """Return when the receivers `ids` have answered. They take no time."""
+        return arrival_times
+
     def _create_machine(self, node: NodeId, directory: Path) -> StateMachine:
         configuration, read_clock = self._configuration, self._read_wall_clock
         if node.role is Role.HOLDER:
@@ -140,7 +149,12 @@ class Simulation:
             return Solver(configuration)
         if node.role is Role.AGGREGATOR:
             return Aggregator(configuration, read_clock, lambda *x: self._multicasts.append(x))
-        machine = Coordinator(configuration, node, Random(node.number), read_wall_clock=read_clock)
+
+        def read_times(now: float) -> ProcessTimes:
+            running_s = self.processes[node].running_s if now else 0.0
+            return ProcessTimes(now, running_s, running_s)
+
+        machine = Coordinator(configuration, node, Random(node.number), read_times, read_clock)
         append = machine._proposer.append
 
         def append_and_record(records: list[MapRecord]) -> None:
@@ -210,7 +224,7 @@ class Simulation:
     def _run_step(self, process: Process) -> None:
         if process.wake_time != self.now:
             return
-        machine, started_at = process.machine, time.thread_time()
+        machine, started_at = process.machine, self._read_cpu_time()
         if profile := self.profiles.get(process.node.role):
             profile.enable()
         for handler in process.inbox:
@@ -220,8 +234,9 @@ class Simulation:
             encode_message(message)
         if profile:
             profile.disable()
-        process.steps_s.append(time.thread_time() - started_at)
+        process.steps_s.append(self._read_cpu_time() - started_at)
         process.busy_until = end_time = self.now + process.steps_s[-1]
+        process.running_s += process.steps_s[-1]
         process.inbox, process.wake_time = [], math.inf
         for peer, message in machine.outbox:
             if type(message) is levels.LevelRequest:
@@ -251,7 +266,8 @@ class Simulation:
         jitter, loss = self._generator.random((2, len(ids)))
         delays_s = (round_trips_s * (1 + (loss < 2 * loss_probabilities)) + jitters_s * jitter) / 2
         arrival_times = process.busy_until + delays_s
-        times = np.maximum(self._round_up(arrival_times + delays_s), self._answer_times[ids])
+        times = self._round_up(self._finish_answers(ids, arrival_times) + delays_s)
+        times = np.maximum(times, self._answer_times[ids])
         self._answer_times[ids], tasks = times, []
         for task in request.tasks:
             end_frame = request.progress.saved_end_frame + task.frame_offset + 1

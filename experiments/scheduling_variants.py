@@ -23,7 +23,7 @@ from threadpoolctl import threadpool_limits
 from spectrum_watch.aggregator import pacing, server, tasks
 from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
-from spectrum_watch.coordinator import delays
+from spectrum_watch.coordinator import delays, routing
 from spectrum_watch.coordinator.machine import Coordinator
 from spectrum_watch.recovery import preview
 from spectrum_watch.simulation import usage
@@ -50,6 +50,7 @@ SETTINGS = {
     "cutoff": (exclusion_budget, "CUTOFF_QUANTILE"),
     "cut": (attempt, "MAX_CUTOFF_MISSING_FRACTION"),
     "quantile": (delays, "ROUND_TRIP_QUANTILE"),
+    "lagging": (routing, "MAX_LAGGING_FRACTION"),
     "level": (pacing.Pacing, "level"),
     "min_lead": (pacing, "MIN_LEAD_FRACTION"),
     "max_lead": (pacing, "MAX_LEAD_FRACTION"),
