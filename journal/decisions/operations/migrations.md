@@ -29,3 +29,5 @@ would then see another site history within a batch.
 For 0.1.0, 0.2.0 and 0.6.0, both ways, every frame got its map with the transmitted channels, about 100 of them by recovery. Maps, alerts, licences, changes and an officer's action
 were unchanged, and the old bundles verified. The old `Radio` ran through the upgrade. The old `Subscriber` did too, until the first `radio_silent` or, after a restore, a changed chain.
 The same programs ran unchanged on this release's package.
+
+A rolling upgrade from 0.9.0, with TLS, 32 receivers and seven loopback hosts, gave an `ok` map for each of its 2,221 frames. That was one run, by hand.

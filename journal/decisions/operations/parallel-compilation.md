@@ -30,3 +30,4 @@ A second copy of the answering kernel, for read-only arrays, took 27 s beside it
 | No machine code for subroutines (not built) | At most 4 of the loop's 32 s, through more of Numba's private classes |
 
 Three kinds of answer had the same bytes, and took 1.95, 6.8 and 4.7 µs against 1.90, 6.3 and 4.7 µs: the best of three alternate runs, which differed by up to 60%.
+Later runs on four cores, at loads of 70 to 135, took 29, 31 and 36 s. Four cores are now limited by the total CPU time, not by the chain. No run had an idle machine.
