@@ -95,6 +95,7 @@
 - [The servers at 4,000 and 10,000 receivers, with recorded answers](decisions/performance/recorded-large-fleets.md)
 - [Results of version 0.2.0 on separate machines](decisions/performance/separate-machines-0.2.0.md)
 - [Separate machines](decisions/performance/separate-machines.md)
+- [Why 4,000 receivers were late and incomplete](decisions/performance/slow-machines.md)
 - [The pool of solvers on separate machines](decisions/performance/solvers-on-separate-machines.md)
 - [Where the time goes at 800 receivers](decisions/performance/where-the-time-goes.md)
 
