@@ -112,6 +112,7 @@
 - [The cost of a receiver's wake-up](decisions/receiver/receiver-wake-up.md)
 - [What an SDR projects](decisions/receiver/sdr-projection.md)
 - [The cost of a site: live, idle and overloaded](decisions/receiver/site-cost.md)
+- [Messages that make every receiver leave its compiled loop at once](decisions/receiver/synchronized-wake-ups.md)
 - [A time label is proven, early or unproven](decisions/receiver/time-labels.md)
 
 ## Scheduling

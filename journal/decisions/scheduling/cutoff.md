@@ -54,3 +54,9 @@ A leader that hears nothing withdraws every route after 60 ms, so frames that ne
 ## Idle cores beside a queue
 
 At 800 receivers, seven to nine cores stay idle while tasks queue. If waking a halted virtual core were the cause, a spinning `SCHED_IDLE` task on each would help. It made the median 528 and 577 ms instead of 116 and 118.
+
+## A leader that is cut off inbound
+
+The guess above, that it withdraws its routes, is wrong: when all aggregators fall silent together, the timeout grows with them. A test of that passed without any change.
+The leader instead loses its lease, cancels its attempts and withdraws its assignments, so the frames in flight stop about 100 ms before a successor starts them again. A frozen leader does neither.
+Letting them finish needs aggregators that keep sending requests for a deposed leader, with a clock that nobody confirms. That was not built.
