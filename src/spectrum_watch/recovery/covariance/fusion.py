@@ -137,8 +137,8 @@ def may_be_dense(scanned: CovarianceIteration) -> bool:
     """Return whether measuring the best-voted channels can show that the band is dense."""
     candidates = np.flatnonzero(scanned.vote_deviations >= _MIN_CANDIDATE_SIGMA)
     count = _count_occupied_channels(scanned, scanned) + len(candidates)
-    measured = np.union1d(scanned.query.channels, candidates)
-    return count >= scanned.shape.max_support_size or _is_rest_crowded(scanned, measured)
+    is_full = count >= scanned.shape.max_support_size
+    return is_full or _is_rest_crowded(scanned, scanned.query.channels)
 
 
 def _count_occupied_channels(scanned: CovarianceIteration, last: CovarianceIteration) -> float:
@@ -159,9 +159,15 @@ def _bound_occupied_count(scores: Floats) -> float:
 
 
 def _is_rest_crowded(scanned: CovarianceIteration, measured: Integers) -> bool:
-    """The variance is that of the voters' own weights, which includes single radios' spurs."""
-    total = scanned.total
-    votes = np.delete(total.votes, measured).astype(np.float64)
+    """Test the channels that are neither `measured` nor stand out, as a few alone can.
+
+    The variance is that of the voters' own weights, which includes single radios' spurs.
+    """
+    total, candidates = (
+        scanned.total,
+        np.flatnonzero(scanned.vote_deviations >= _MIN_CANDIDATE_SIGMA),
+    )
+    votes = np.delete(total.votes, np.union1d(measured, candidates)).astype(np.float64)
     if len(votes) < scanned.shape.projection_count:
         return False
     variance = total.moments.item(-1) / len(votes) - votes.mean() ** 2 / scanned.contributor_count
