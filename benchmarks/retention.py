@@ -10,8 +10,10 @@ own code and files. Real processes then start on the result, one holder and the 
 import argparse
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from itertools import cycle, islice
 from pathlib import Path
 
@@ -43,17 +45,17 @@ DAY_FRAMES = 8_640_000
 
 
 class GeneratedCluster:
-    def __init__(self, cluster: Cluster, store: SqliteStore) -> None:
+    def __init__(self, cluster: Cluster, store: SqliteStore, records: Iterator[MapRecord]) -> None:
         self.log, self.seconds = (
             HolderLog(store),
             dict.fromkeys(("archive", "verify", "snapshot"), 0.0),
         )
         self.snapshot_bytes = 0
         self._first_frame = cluster.configuration.first_frame
-        self._records = cycle(generate_records("mixed", RECEIVER_COUNT, self._first_frame))
+        self._records = records
         (cluster.directory / "archive").mkdir()
         (cluster.directory / "index").mkdir()
-        self._reader = LogReader(
+        self.reader = LogReader(
             cluster.configuration,
             cluster.directory / "index",
             lambda frame, _: Segment(0, *self.log.read_saved(frame)),
@@ -84,7 +86,7 @@ class GeneratedCluster:
         self.log.append([encode_record(record)])
 
     def update_index(self) -> None:
-        reader, end_frame = self._reader, self.log.window.end.frame
+        reader, end_frame = self.reader, self.log.window.end.frame
         with open_writer(reader.data_directory) as database:
             position = indexer.load_position(reader, database)
             while position.end_frame < end_frame:
@@ -96,7 +98,7 @@ class GeneratedCluster:
 
     def truncate_log(self, frame: int) -> None:
         reader, frames = (
-            self._reader,
+            self.reader,
             range(max(self.log.cut.oldest_frame, self._first_frame), frame),
         )
         started = time.monotonic()
@@ -121,19 +123,25 @@ class GeneratedCluster:
         shutil.rmtree(snapshot.path.parent)
 
 
-def generate_log(
-    directory: Path, day_count: int, retained_day_count: int, daily_map_count: int
-) -> Cluster:
-    layout = Layout(create_locations(range(RECEIVER_COUNT)), base_port=10_000)
+def create_past_cluster(directory: Path, day_count: int, base_port: int) -> Cluster:
+    layout = Layout(create_locations(range(RECEIVER_COUNT)), base_port=base_port)
     configuration = create_cluster(directory, layout).configuration
     first_frame = configuration.first_frame - day_count * DAY_FRAMES
     configuration = replace(configuration, first_frame=first_frame)
     (directory / "cluster.toml").write_bytes(msgspec.toml.encode(configuration))
-    cluster = Cluster.load(directory)
+    return Cluster.load(directory)
+
+
+def generate_log(
+    cluster: Cluster, day_count: int, retained_day_count: int, daily_map_count: int
+) -> None:
+    directory, configuration = cluster.directory, cluster.configuration
+    first_frame = configuration.first_frame
     _, first, *others = map(cluster.get_data_directory, configuration.list_nodes(Role.HOLDER))
     first.mkdir(parents=True, exist_ok=True)
     with closing(SqliteStore(first / DATABASE_NAME, get_genesis(configuration))) as store:
-        generated = GeneratedCluster(cluster, store)
+        records = cycle(generate_records("mixed", RECEIVER_COUNT, first_frame))
+        generated = GeneratedCluster(cluster, store, records)
         generated.append_maps(1, (encode_attachment(licences=[api.Licence("1", "", 0, 1e8)]),))
         for day in range(1, day_count + 1):
             generated.append_outage(first_frame + day * DAY_FRAMES - daily_map_count)
@@ -156,7 +164,6 @@ def generate_log(
         print(f"{name}: {removed_count / seconds:,.0f} maps/s")
     for other in others:
         shutil.copytree(first, other, dirs_exist_ok=True)
-    return cluster
 
 
 def measure_starts(cluster: Cluster) -> None:
@@ -167,7 +174,7 @@ def measure_starts(cluster: Cluster) -> None:
     )
     nodes = [new_holder, *holders, NodeId(Role.COORDINATOR, 0), observer_node]
     processes = {node: start_node(cluster, node) for node in nodes}
-    client, observer = (Subscriber([url]) for url in cluster.get_api_urls())
+    client, observer = (Subscriber([url], retry_timeout_s=0) for url in cluster.get_api_urls())
 
     def restart_empty(node: NodeId, conditions: dict[str, Callable[[], object]]) -> None:
         if process := processes.pop(node, None):
@@ -175,10 +182,11 @@ def measure_starts(cluster: Cluster) -> None:
             process.wait()
         time.sleep(1.5)
         shutil.rmtree(cluster.get_data_directory(node), ignore_errors=True)
-        processes[node], seconds = start_node(cluster, node), 0.0
-        for name, condition in conditions.items():
-            seconds += measure_wait(condition)
-            print(f"new {node} {name}: {seconds:.1f} s", flush=True)
+        processes[node] = start_node(cluster, node)
+        with ThreadPoolExecutor(len(conditions)) as pool:
+            durations = pool.map(measure_wait, conditions.values())
+            for name, seconds in zip(conditions, durations, strict=True):
+                print(f"new {node} {name}: {seconds:.1f} s", flush=True)
 
     def is_voting() -> bool:
         return observer.get_status().holders[0].state == "serving"
@@ -187,9 +195,20 @@ def measure_starts(cluster: Cluster) -> None:
         measure_wait(is_voting)
         last_frame = observer.get_status().last_saved_frame or 0
         answers: dict[str, Callable[[], object]] = {
-            "serves the latest map": lambda: client.get_maps(last_frame, last_frame + 1),
-            "lists incidents": lambda: client.get_object("/v1/incidents", api.IncidentPage),
+            "has a current status": lambda: client.get_status().serving,
+            "streams maps": lambda: next(client.stream_maps(last_frame)),
         }
+        last_hour = {"from_frame": last_frame - DAY_FRAMES // 24}
+        for path, parameters in {
+            "/v1/maps": {"from_frame": last_frame},
+            "/v1/fleet": {},
+            "/v1/incidents": {"ongoing": True},
+            "/v1/alerts": last_hour,
+            "/v1/occupancy": last_hour,
+            "/v1/activity": {"frequency_hz": 1e9},
+            "/v1/licences": {},
+        }.items():
+            answers[f"answers {path}"] = partial(client.get_object, path, dict, parameters)
         for _ in range(3):
             restart_empty(new_holder, {"votes": is_voting})
             restart_empty(GATEWAY, answers)
@@ -205,9 +224,11 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=30)
     parser.add_argument("--retained-days", type=int, default=7)
     parser.add_argument("--daily-maps", type=int, default=12_000)
+    parser.add_argument("--base-port", type=int, default=10_000)
     options = parser.parse_args()
-    arguments = options.directory, options.days, options.retained_days, options.daily_maps
-    measure_starts(generate_log(*arguments))
+    cluster = create_past_cluster(options.directory, options.days, options.base_port)
+    generate_log(cluster, options.days, options.retained_days, options.daily_maps)
+    measure_starts(cluster)
 
 
 if __name__ == "__main__":

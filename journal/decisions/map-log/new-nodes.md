@@ -33,13 +33,42 @@ was 79 to 131 ms, and 113 ms during the decoded one. In the second row it was 20
 
 ## The gateway
 
-Nothing was built, and the goal is missed as before.
+The goal is missed for every query that needs the index. Status, the fleet and maps take under 2 s.
 
 | Option | Why not |
 |---|---|
 | Fetch another gateway's index | Its check alone ran at 200 MB/s on a cached 13 MB file, so 8.4 GB need over 40 s, and their transfer 70 s at 1 Gbit/s. Minutes are possible, but gateways have no link, and one would trust another's disk |
 | A recent snapshot for the present, and a rebuild behind it | The only design that can meet 60 s. The snapshot must be under 40 minutes old, and an action on an old hop reads rows that it lacks, so the two indexes could issue different incident ids |
 
+### The attempt with a recent snapshot
+
+The log's own snapshot does not help: it is at the cut, so all retained maps follow it, and by default there is none.
+`experiments/recent_snapshot.py` prunes an index at the present instead, without an order, and lets it follow the log beside a full rebuild.
+The logs are those of the incidents' property test, with outages, recoveries and actions. Officers then act on old ids, and nine kinds of answer are compared.
+
+| The snapshot keeps | Actions on current ids | Actions on ids that were merged | Compressed size |
+|---|---|---|---|
+| What a cut's does | Equal in 24 of 24 seeds | **The indexer fails in 10**: it regroups a block that it lacks | 0.4 MB with 900 incidents |
+| Also every block's incident state, and the recovered maps | Equal in 24 | Equal in 24 | 3 MB more per hour of log: **2.1 GB for 30 days** |
+
+The last hour's occupancy and alerts add 7.4 MB. Indexing them instead takes 58 to 77 s, at 4,700 to 6,200 maps/s.
+
+So the small snapshot is wrong, and the right one is not small. 2.1 GB are about 3.6 GB of rows, which cannot be saved in the log every 40 minutes;
+copying and installing them from another gateway was not measured, but is 40% of the whole index. Neither was landed.
+
+What would work is a periodic order that makes old hops final, as a truncation's does. It changes what an officer's action means, gateways of 0.9.0 would
+ignore it during a rolling upgrade and so issue other ids, and 36 snapshots a day of 8 MB or more would add a quarter to the log.
+
 ## Incidents
 
-They still grow without bound, by 280 bytes each in each of 32 snapshots: 0.7 GB after five years at 45 a day. Keeping them for good is a promise, so none is dropped.
+They grow without bound, in each of 32 snapshots. Keeping them for good is a promise, so none is dropped.
+
+The first estimate, 0.7 GB after five years at 45 a day, came from a log with two minutes of maps a day. Consecutive maps of the same scenario, with 5% of the band
+licensed, gave 260, 495, 713 and 908 incidents after 20 to 80 minutes, or 15,500 a day. That is 0.9 GB per snapshot and year, and 30 GB per holder.
+With 13 months of retention it adds 7% a year, but with 30 days it nearly doubles the holder in the first year.
+
+| Option | Why not |
+|---|---|
+| Fewer cuts when the snapshot is large | Maps would stay over the promised 3% longer |
+| Save only the parts that changed | An earlier snapshot's parts precede the next cut, and are removed by it |
+| Move ended incidents to the archive | The real fix. It changes the snapshot's format, and incident lists would need an archive |
