@@ -1,6 +1,7 @@
-"""Runs the procedures of docs/access.md on a loaded TLS cluster, and checks every map.
+"""Runs the procedures of docs/access.md and docs/retention.md on a loaded TLS cluster.
 
 Each machine is a loopback address with its own directory, which gets only what `package` writes.
+Every map is timed, and compared with the log and the archive at the end.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from spectrum_watch.api import OccupancyMap, count_ids
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.simulation.harness import connect_subscriber
+from spectrum_watch.simulation.usage import read_unused_seconds
 
 COMMAND = [sys.executable, "-m", "spectrum_watch"]
 SERVERS = [f"127.0.0.{number}" for number in range(1, 6)]
@@ -129,9 +131,11 @@ class Deployment:
 
     @contextmanager
     def measure_procedure(self, name: str) -> Iterator[None]:
-        first_index = len(self.maps)
+        first_index, cores = len(self.maps), os.sched_getaffinity(0)
+        started_at, unused_s = time.monotonic(), read_unused_seconds(cores)
         yield
         time.sleep(2)
+        duration_s = time.monotonic() - started_at
         maps = self.maps[first_index:]
         latencies_ms = sorted(round(1000 * latency_s) for _, latency_s in maps)
         summary = {
@@ -140,6 +144,9 @@ class Deployment:
             "p99_ms": latencies_ms[len(maps) * 99 // 100],
             "max_ms": latencies_ms[-1],
             "later_than_1_s": sum(latency_ms > 1000 for latency_ms in latencies_ms),
+        } | {
+            key: round((seconds - unused_s[key]) / duration_s, 2)
+            for key, seconds in read_unused_seconds(cores).items()
         }
         print(f"{name}: {json.dumps(summary)}", flush=True)
 
@@ -243,6 +250,31 @@ def rotate_authority(deployment: Deployment) -> None:
     deployment.wait_for_health()
 
 
+def read_oldest_frame(deployment: Deployment) -> int:
+    state = json.loads(run_command("retention", "show", "--json", "-C", deployment.original))
+    return int(state["oldest_frame"])
+
+
+def truncate_once(deployment: Deployment) -> None:
+    frame = deployment.maps[len(deployment.maps) // 2][0].frame
+    options = "--archive", deployment.directory / "archive", "-C", deployment.original
+    run_command("truncate", "--before-frame", frame, *options)
+    assert read_oldest_frame(deployment) == frame
+
+
+def keep_maps_for_a_minute(deployment: Deployment) -> None:
+    archive, path = deployment.directory / "archive", deployment.original / "cluster.toml"
+    path.write_text(f"archive_directory = {json.dumps(str(archive))}\n{path.read_text()}")
+    for gateway in deployment.cluster.configuration.gateways:
+        deployment.update_machine(gateway.host)
+    frame, options = deployment.maps[-1][0].frame, ("-C", deployment.original)
+    run_command("retention", "set", "1min", *options)
+    time.sleep(60)
+    wait_until(lambda: read_oldest_frame(deployment) > frame)
+    run_command("retention", "set", "forever", *options)
+    run_command("retention", "verify", archive, *options)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--base-port", type=int, default=20_000)
@@ -266,6 +298,8 @@ def main() -> None:
                 revoke_leading_server,
                 reissue_gateway_server,
                 rotate_authority,
+                truncate_once,
+                keep_maps_for_a_minute,
             ):
                 with deployment.measure_procedure(procedure.__name__):
                     procedure(deployment)

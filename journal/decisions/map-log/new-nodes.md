@@ -64,8 +64,8 @@ ignore it during a rolling upgrade and so issue other ids, and 36 snapshots a da
 They grow without bound, in each of 32 snapshots. Keeping them for good is a promise, so none is dropped.
 
 The first estimate, 0.7 GB after five years at 45 a day, came from a log with two minutes of maps a day. Consecutive maps of the same scenario, with 5% of the band
-licensed, gave 260, 495, 713 and 908 incidents after 20 to 80 minutes, or 15,500 a day. That is 0.9 GB per snapshot and year, and 30 GB per holder.
-With 13 months of retention it adds 7% a year, but with 30 days it nearly doubles the holder in the first year.
+licensed, gave 260, 495, 713 and 908 incidents after 20 to 80 minutes, or 15,500 a day. Snapshots an hour apart, which keep as many minute cells, differed by 283 and 323 bytes
+per incident in two runs. That is 1.7 GB per snapshot and year, and 55 GB per holder. With 13 months of retention it adds 13% a year, but with 30 days the first year's exceed the maps.
 
 | Option | Why not |
 |---|---|
