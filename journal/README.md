@@ -72,6 +72,7 @@
 - [Starting a receiver with `node`](decisions/operations/node-start.md)
 - [`backup` needs a gateway, or `--offline`](decisions/operations/offline-backup.md)
 - [Compiling the kernels in parallel](decisions/operations/parallel-compilation.md)
+- [Why maps were late during the operators' procedures](decisions/operations/procedure-latency.md)
 - [Revocation and tokens travel as settings that the authority signs](decisions/operations/signed-settings.md)
 - [`status` reports late maps and different node lists](decisions/operations/status-latency-and-node-lists.md)
 - [Which tokens are valid, and who needs one](decisions/operations/token-validation.md)
