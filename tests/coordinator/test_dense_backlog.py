@@ -1,8 +1,9 @@
-"""A small fleet's backlog gets covariance maps, although SOMP hands none of its frames over."""
+"""A small fleet's backlog should get covariance maps, although SOMP hands no frame over."""
 
 from functools import cache
 
 import numpy as np
+import pytest
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.protocol.records import Method
@@ -16,6 +17,7 @@ BAND = Band(channel_count=512, projection_count=32, frame_period_ms=10)
 CARRIERS = np.arange(5, 485, 6)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/decisions/fusion/covariance-local-steps.md")
 def test_frames_in_a_backlog_get_covariance_maps_when_the_band_becomes_dense(monkeypatch):
     generator = np.random.default_rng(0)
     matrices = generator.standard_normal((RECEIVER_COUNT, 32, 512), np.float32) / 32**0.5

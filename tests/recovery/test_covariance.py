@@ -39,6 +39,7 @@ from spectrum_watch.simulation.sources import Signals
 from tests.protocol.fuzzing import mutate_bytes
 from tests.recovery.support import create_matrices
 from tests.recovery.test_fuzzed_queries import SHAPES, check_answer, generate_values
+from tests.simulator.workloads import get_workload
 
 RECEIVER_COUNT, PROJECTION_COUNT, CHANNEL_COUNT = 300, 32, 512
 SHAPE = Shape(PROJECTION_COUNT, CHANNEL_COUNT)
@@ -272,6 +273,13 @@ def test_one_receiver_cannot_list_a_channel_of_a_block(count):
     votes = np.array([MIN_WEIGHT * count, vote], np.uint32)
     scores, _ = score_blocks(SHAPE, Blocks(np.array([1]), np.array([0])), votes, RECEIVER_COUNT)
     assert scores.tolist() == [0]
+
+
+def test_few_weak_channels_outside_the_profile_are_no_dense_band():
+    workload = get_workload("co-sited")
+    fleet = Fleet(workload.matrices)
+    fleet.profile = encode_channels(np.array([25, 26, 27]))
+    assert not any(fleet.solve(frame).occupancy.is_covariance for frame in workload.measurements)
 
 
 def test_band_of_channels_under_the_limit_is_unresolved(matrices):

@@ -16,11 +16,3 @@ def test_every_role_keeps_its_promises_in_a_dense_band(seed):
 def test_dense_frames_are_recovered_with_the_covariance_method(seed):
     records = [item.record for item in run_seed("dense", seed).saved[1:]]
     assert Method.COVARIANCE in {item.method for record in records for item in record.recovered}
-
-
-def test_five_weak_channels_outside_the_profile_get_no_covariance_map():
-    """Their votes alone once passed for a crowded band. The run checks promise 5."""
-    records = [item.record for item in run_seed("full", 200014).saved[1:]]
-    assert {item.method for record in records for item in (record, *record.recovered)} == {
-        Method.SOMP
-    }

@@ -41,14 +41,14 @@ older profile lacked. The scan now gives those channels their leave-one-out term
 Its 48 greedy steps fit the other emitters too, so the residual's energy understated them: of 150 equal channels at 20 dB a map listed 87 and stated 14.5 dB.
 The level before the steps gives 20.9 dB, but ignores the dimensions that they remove. A handover now states that level over the remaining dimensions, an upper bound.
 
-## A small fleet's backlog
+## A small fleet's backlog: not solved
 
 With 40 receivers SOMP lists 2 or 3 channels of a dense band, and never hands over. Every frame that starts before the first results gets its `saturated` map.
 Handing over each old frame that SOMP finds saturated seemed to resolve them: 166 such maps became 1, and the new ones listed 33 channels. But it also gave covariance
 maps to `co-sited` bands of 30 channels. A handover's channels are chosen by the frame's own noise, which biases the count of weak channels. Without that count no
 handover proved a dense band, so the change was removed. Such a frame needs a profile, so a backlog would have to await its first results before it starts the rest.
 
-Instead, the coordinator now solves an old frame again if its SOMP map is crowded, lists under `M/4` channels, and the profile has reached a later stage since the frame started.
+Commit 8957f30 made the coordinator solve an old frame again if its SOMP map was crowded, listed under `M/4` channels, and the profile had reached a later stage since the frame started.
 The discarded result teaches nothing, so no frame's own noise chooses its profile. SOMP maps among 380 dense frames (`tests/coordinator/test_dense_backlog.py`):
 
 | Stages | SOMP maps |
@@ -60,6 +60,9 @@ The discarded result teaches nothing, so no frame's own noise chooses its profil
 
 The last row repeats about 350 attempts, once per dense episode. It is no better here than the threshold of 4, but does not depend on that constant's being enough.
 The remaining frames are those that teach the profile. Holding the others back meanwhile would save the repetitions, but needs a second kind of deferred job.
+
+It was reverted. In a crowded band that is not dense, episodes start again and again, and so did the repetitions: 465 to 640 of them kept the latency from recovering
+in the simulator's `defect` seeds 310003, 310017 and 310019, which pass without them.
 
 ## Wrong guesses
 

@@ -111,13 +111,9 @@ class Dispatcher:
                 job.waiting_tick = self._outage_timer.tick_count
             self._release_deferred_jobs(job)
 
-    def _get_learner(self, job: Job) -> ProfileLearner:
-        live, recovery = self._profiles  # The live band is the best guess at an outage's.
-        return recovery if job.is_recovery and recovery.is_near(job.frame) else live
-
     def _create_order(self, job: Job, now: float, attempt: int) -> Solve:
-        learner = self._get_learner(job)
-        job.profile_stage = max(job.profile_stage, learner.stage)
+        live, recovery = self._profiles  # The live band is the best guess at an outage's.
+        learner = recovery if job.is_recovery and recovery.is_near(job.frame) else live
         return Solve(
             attempt,
             job.frame,
@@ -140,12 +136,7 @@ class Dispatcher:
             )
         if job.status_deadline is not None or not self._check_duplicates(job, contributors):
             return
-        result = decode_occupancy(report.occupancy)
-        if job.record is None and self._needs_covariance_attempt(job, result):
-            self._counters["repeated_attempts"] += 1
-            self.restart_job(job)
-            return
-        job.result = result
+        job.result = decode_occupancy(report.occupancy)
         if job.record is None:
             self._learn_profile(job, job.result)
             self._pool.end_attempts(job, winner=report.attempt)
@@ -158,21 +149,6 @@ class Dispatcher:
             job.timeline.enter_stage(Stage.EARLIER_FRAME, now)
         self._record_quorum(job, replies, report.hint)
         job.record = job.create_map(job.result, report.iteration_count, self._routing.linked)
-
-    def _needs_covariance_attempt(self, job: Job, result: Occupancy) -> bool:
-        """Return whether an old frame's crowded SOMP `result` predates a better profile.
-
-        In a small fleet SOMP finds too few channels to hand a dense frame over, and a backlog
-        starts a whole window of frames before the first results can teach the profile.
-        """
-        return (
-            job.is_old
-            and result.allows_covariance
-            and not result.is_covariance
-            and (result.saturated or result.crowding_evidence > 0)
-            and len(result.channels) < self._routing.configuration.band.projection_count // 4
-            and self._get_learner(job).stage > job.profile_stage
-        )
 
     def _learn_profile(self, job: Job, result: Occupancy) -> None:
         live, recovery = self._profiles

@@ -43,8 +43,6 @@ class Job:
     """Receivers that measured this frame with the matrix with which a lower id measured it."""
     proven: int | None = None
     """Set if its attempts accept unproven measurements: the receivers known to have none."""
-    profile_stage: int = 0
-    """The highest `ProfileLearner.stage` with which an attempt has started."""
     record: MapRecord | None = None
     result: Occupancy | None = None
     """That of `record`, if it is a map."""

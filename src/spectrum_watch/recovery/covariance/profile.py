@@ -19,8 +19,6 @@ MAX_DISTANCE_FRAME_COUNT = 512
 """A result describes the frames within this distance: as many as can be in flight."""
 _MIN_SUSPECT_COUNT = 4
 """Consecutive crowded results of SOMP. After fewer, the next frames are likely sparse."""
-_MIN_EVIDENCE_COUNT = 4
-"""Results with every channel's evidence. From that many on, a small fleet can prove density."""
 _UPDATE_PERIOD = 4
 """In results, once the means have their full memory."""
 _ADMISSION_SIGMA, _REMOVAL_SIGMA = 3.5, 1.5
@@ -36,21 +34,11 @@ class ProfileLearner:
         self._frame: int | None = None
         self._is_dense = False
         self._suspect_count = 0
-        self._covariance_count = 0
-        """The covariance results of this dense episode."""
         self._means = np.zeros(0, np.float32)
         self._is_member = np.zeros(0, np.bool_)
         self._sample_count = 0
         self._sample_frame = 0
         self._profile = b""
-
-    @property
-    def stage(self) -> int:
-        """From 0 to 8 in a dense episode. A frame is likelier to get a covariance map at each."""
-        if not self._is_dense:
-            return 0
-        has_evidence = self._covariance_count > 0 or self._sample_count >= _MIN_EVIDENCE_COUNT
-        return 1 + has_evidence + min(self._covariance_count, MEMORY_FRAME_COUNT).bit_length()
 
     def is_near(self, frame: int) -> bool:
         """Return whether the latest result describes `frame`."""
@@ -77,9 +65,6 @@ class ProfileLearner:
             is_lasting = result.is_covariance or self._suspect_count >= _MIN_SUSPECT_COUNT
             is_eligible = is_saturated and result.allows_covariance
             self._is_dense = is_eligible and (self._is_dense or is_lasting)
-            self._covariance_count = self._is_dense * (
-                self._covariance_count + result.is_covariance
-            )
         if not (self._is_dense or result.channel_evidence):
             return
         if abs(frame - self._sample_frame) > MEMORY_FRAME_COUNT * _UPDATE_PERIOD:
