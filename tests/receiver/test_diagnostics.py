@@ -225,3 +225,12 @@ def test_strong_offset_is_named_beside_slow_fading():
         assert (
             list_slow_fading_conditions(seed, 150, 0.5, 10, offset=100)[35:] == ["dc_offset"] * 25
         )
+
+
+@pytest.mark.parametrize("phase_step", [0.15, 0.4, 0.9, 2.0])
+def test_coherent_spur_is_named(phase_step):
+    generator = np.random.default_rng(0)
+    matrix = generator.standard_normal((64, 512), np.float32) / 8
+    values = 10 * generator.standard_normal((SAMPLE_FRAME_COUNT, 5)) @ matrix[:, :5].T + NOISE
+    values += 100 * np.cos(phase_step * np.arange(SAMPLE_FRAME_COUNT) + 1)[:, None] * matrix[:, 333]
+    assert classify_measurements(prepare_matrix(matrix), values.astype(np.float32)) == "spur:333"

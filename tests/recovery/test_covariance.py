@@ -213,9 +213,13 @@ def test_new_emitter_is_listed_in_its_first_frame_at_the_stated_limit(matrices):
     assert counts[-3] < 20
 
 
+def get_block_reception(receiver_count):
+    return np.random.default_rng(0).random((receiver_count, CHANNEL_COUNT // 16)) < 0.1
+
+
 def generate_block_frames(matrices, channels, count, seed=0, correlation=0.0):
     """Return frames in which each block of 16 channels reaches about a tenth of the receivers."""
-    is_near = np.random.default_rng(0).random((len(matrices), CHANNEL_COUNT // 16)) < 0.1
+    is_near = get_block_reception(len(matrices))
     generator = np.random.default_rng([2, seed])
     fading = generator.standard_normal((count, len(matrices), len(channels)))
     fading = correlation**0.5 * fading[0] + (1 - correlation) ** 0.5 * fading
@@ -228,9 +232,9 @@ def measure_blocks(fleet, frames, start=0):
     """Return an iteration per frame, with the profile of all BLOCK_CHANNELS."""
     profile, iterations = encode_channels(pad_blocks(BLOCK_CHANNELS, CHANNEL_COUNT)), []
     for index, frame in enumerate(frames, start):
-        query = plan_scan(SHAPE, CovarianceQuery(profile, index), RECEIVER_COUNT)
+        query = plan_scan(fleet.shape, CovarianceQuery(profile, index), RECEIVER_COUNT)
         total = fleet.collect(query, encode_measurements(frame))
-        iterations.append(CovarianceIteration(SHAPE, query, total))
+        iterations.append(CovarianceIteration(fleet.shape, query, total))
     return iterations
 
 
@@ -263,6 +267,18 @@ def test_stopped_channels_of_a_block_have_the_null_law(matrices, correlation, la
     assert scores.mean() < 0.4
     assert scores.max() < 4
     assert not set(build_covariance_map(last, last).channels) & set(stopped)
+
+
+def test_four_radios_with_one_spur_list_no_channel_of_a_block():
+    shape = RECEIVER_COUNT, 64, CHANNEL_COUNT
+    matrices = np.random.default_rng(0).standard_normal(shape, np.float32) / 8
+    spurs = BLOCK_CHANNELS[7::16]
+    frames = generate_block_frames(matrices, np.setdiff1d(BLOCK_CHANNELS, spurs), 70)
+    for channel in spurs:
+        ids = np.flatnonzero(get_block_reception(len(matrices))[:, channel // 16])[:4]
+        frames[:, ids] += 100 * matrices[ids, :, channel]
+    for last in measure_blocks(Fleet(matrices), frames)[50:]:
+        assert not set(build_covariance_map(last, last).channels) & set(spurs)
 
 
 @pytest.mark.parametrize("count", [0, 1, 20, 300])

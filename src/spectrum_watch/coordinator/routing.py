@@ -247,9 +247,9 @@ class Routing:
         limit_s = max(LAGGING_FACTOR * usual_s, usual_s + LAGGING_BUDGET_FRACTION * self._budget_s)
         if not (keys := [key for key, view in views.items() if view.mean_delay_s > limit_s]):
             return 0
-        vacated = set(self.list_slow_aggregators())
-        others = sorted(set(keys) - vacated, key=lambda key: (-views[key].mean_delay_s, key))
-        chosen = vacated.intersection(keys).union(others[: max(max_count - len(vacated), 0)])
+        bypassed = set(self.list_slow_aggregators())
+        others = sorted(set(keys) - bypassed, key=lambda key: (-views[key].mean_delay_s, key))
+        chosen = bypassed.intersection(keys).union(others[: max(max_count - len(bypassed), 0)])
         return sum(views[key].primaries for key in chosen)
 
     def _update_primaries(self, receivers: int) -> None:

@@ -36,7 +36,9 @@ MAX_CORRELATION_LENGTH = 3.0
 """In sampled frames. Independent ones exceed it with a probability of 0.2%."""
 
 MAX_TONE_CORRELATION = 0.6
-"""Between consecutive sampled amplitudes."""
+"""Between consecutive sampled amplitudes, unless they are one sinusoid."""
+MIN_SINUSOID_SHARE, MIN_SINUSOID_CYCLE_COUNT = 0.85, 2.5
+"""Of a sample's energy, and in its duration. Slow fading can resemble fewer cycles."""
 MAX_TONE_KURTOSIS = 1.8
 """A sinusoid's amplitude has kurtosis 1.5, a fading or noise-like one 3, and a burst's more."""
 KURTOSIS_MARGIN = 0.2
@@ -119,9 +121,15 @@ def classify_measurements(
     tones = [
         channel
         for channel, row in compress(zip(channels, amplitudes, strict=True), is_tone)
-        if row[1:] @ row[:-1] < MAX_TONE_CORRELATION * (row @ row)
+        if row[1:] @ row[:-1] < MAX_TONE_CORRELATION * (row @ row) or _is_sinusoid(row)
     ]
     return f"{RadioCondition.SPUR}:{min(tones)}" if tones else RadioCondition.SIGNAL
+
+
+def _is_sinusoid(amplitudes: NDArray[np.float64], oversampling: int = 8) -> bool:
+    powers = np.abs(np.fft.rfft(amplitudes, oversampling * len(amplitudes))) ** 2
+    peak = powers[int(MIN_SINUSOID_CYCLE_COUNT * oversampling) :].max()
+    return bool(2 * peak >= MIN_SINUSOID_SHARE * len(amplitudes) * (amplitudes @ amplitudes))
 
 
 def _split_columns(columns: NDArray[np.float32]) -> list[NDArray[np.float32]]:

@@ -1,4 +1,4 @@
-"""A second sum for *blocks* of adjacent channels, over only the receivers that hear the block.
+"""A second sum for *blocks* of adjacent channels, over only the receivers that receive it.
 
 A weak block's excess lies in a few receivers, and the sum over all buries it. A receiver is
 *selected* for a block's even channels if its model gives the odd ones power, and conversely. That
@@ -30,6 +30,8 @@ MIN_BLOCK_CHANNELS_PER_PROJECTION = 2
 the votes that the crowding test reads."""
 MIN_MEAN_POWER = 0.6
 """Over the noise and interference. From 0.3 to 1.2, the share of listed channels is the same."""
+MAX_BLOCK_TERM = 16.0
+"""A second sum has few receivers. With this limit a shared spur needs five radios, as in SOMP."""
 WEIGHTS_PER_TERM = 6
 """Each costs a bit. With fewer, MAX_WEIGHT is a larger term, which raises the threshold."""
 MAX_SINGLE_RECEIVER_PROBABILITY = 1e-6
@@ -117,7 +119,7 @@ def propose_block_terms(
             if total > MIN_MEAN_POWER * len(others):
                 magnitudes[channels[end - 1 if first % 2 else start]] = _encode_term(0, threshold)
                 for index in range(first, end - 1, 2):
-                    term = projection_count * shares[index]
+                    term = min(projection_count * shares[index], MAX_BLOCK_TERM)
                     magnitudes[channels[index]] = _encode_term(term, threshold)
         start, end = find_block(channels, end)
 

@@ -16,7 +16,7 @@ from spectrum_watch.recovery.covariance.answers import (
     MAX_TERM_FRACTION,
     MIN_STEP_TERM,
 )
-from spectrum_watch.recovery.covariance.blocks import MIN_MEAN_POWER
+from spectrum_watch.recovery.covariance.blocks import MAX_BLOCK_TERM, MIN_MEAN_POWER
 from spectrum_watch.recovery.covariance.model import MAX_POWER, MIN_LOADING, MIN_POWER_RATIO
 from spectrum_watch.recovery.covariance.profile import MAX_PROFILE_SIZE
 from spectrum_watch.recovery.kernels.algebra import Columns, Flags, Floats, Integers
@@ -33,7 +33,7 @@ class CovarianceScores(NamedTuple):
     scores: Floats
     """Every channel's, in standard deviations above an idle one."""
     block_scores: Floats
-    """The same over only the receivers that hear the channel's neighbours (`blocks.py`)."""
+    """The same over only the receivers that receive the channel's neighbours (`blocks.py`)."""
     levels_db: Floats
     """As `Occupancy.residual_level_db`."""
     contributor_counts: Integers
@@ -75,7 +75,7 @@ def score_frames(
                 terms = compute_terms(columns, profile, powers[profile], values)
                 is_selected = np.convolve(powers, _NEIGHBOUR_WEIGHTS, "same") > MIN_MEAN_POWER
                 sums[0, rows] += terms
-                sums[1, rows] += terms * is_selected
+                sums[1, rows] += np.minimum(terms, MAX_BLOCK_TERM) * is_selected
                 sums[2, rows] += is_selected
         return sums
 
