@@ -21,16 +21,16 @@ def test_healthy_cluster_publishes_within_200_ms(tmp_path, scenario):
     assert report["latency"]["p99_ms"] <= 200
 
 
-def test_fault_suite_meets_its_latency_limits():
-    result = run_command("chaos", "--fault", "pauses,pauses-and-churn", check=False, timeout=1800)
-    assert result.returncode == 0, result.stdout
-
-
-def test_overload_moves_no_receivers():
-    result = run_command("chaos", "--fault", "overload", check=False, timeout=1800)
-    assert result.returncode == 0, result.stdout
-
-
-def test_cluster_recovers_from_a_partition_behind_a_backlog():
-    result = run_command("chaos", "--fault", "backlog-partition", check=False, timeout=1800)
+@pytest.mark.parametrize(
+    "schedules",
+    [
+        "pauses,pauses-and-churn",
+        "receivers,mass-restart,quorum",
+        "solvers,slow-nodes,co-sited",
+        "overload,half-cpu",
+        "partition,backlog-partition,late-receivers,clocks-ahead,long-stall",
+    ],
+)
+def test_fault_suite_meets_its_limits(schedules):
+    result = run_command("chaos", "--fault", schedules, check=False, timeout=1800)
     assert result.returncode == 0, result.stdout

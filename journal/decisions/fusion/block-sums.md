@@ -37,4 +37,15 @@ and their mean was −0.1 to −0.3σ. That traffic is hard: the listed share we
 - An answer on `dense-blocks` grows from 720 to 1,040 bytes.
 - A frame with blocks and new channels scans twice, since only a scan carries votes. It then trains the models twice on that frame. Those runs took 1,130 to 1,840 bytes and 150 to 215 µs a frame.
 - The weights inflate the variance that the crowding test reads, which can only give a frame to SOMP. So a query needs `2M` channels in blocks, which `mixed` and `dense` never have.
-- A second sum has fewer receivers to outvote a shared spur. Two or three radios with one spur can list an idle channel of a block in the profile, if they all hear that block.
+
+## A shared spur
+
+An independent review found that three radios with one spur listed an idle channel of a block in half of the maps, at 800 receivers. The ordinary sum listed it in none. So the figures above are not the product's:
+much of that gain came from large terms in few receivers, which is what a spur looks like.
+
+| Largest term in a second sum | Radios that a spur needs | Listed, seeds 201 to 204 |
+|---|---|---|
+| 32, as in the ordinary sum | 3 | 50, 56, 50, 62% |
+| **16** (kept) | Over 4, and over 6 among 64 selected receivers. SOMP needs five to seven | 41, 45, 42, 56% |
+| 10 | Over 6 | 28, 34, 29, 47% |
+| 0.16 M, with the ordinary sum's tolerance of about ten radios | Over 4; more were not tried | Nothing at M = 32; not run at 64 |
