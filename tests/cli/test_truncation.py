@@ -16,8 +16,9 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
 from tests.live_cluster import LiveCluster, run_command, wait_until
 
-FRAME_COUNT = 1200
-"""48 s. The cut then passes the first block of 512 records."""
+FRAME_COUNT = 1900
+"""76 s. A cut keeps 375 frames and up to 999 more by the clock's phase, and must still pass the
+first block of 512 records."""
 
 
 @pytest.mark.parametrize(
