@@ -85,6 +85,7 @@
 - [The fault suite on version 0.2.0](decisions/performance/fault-suite-0.2.0.md)
 - [The fault suite on versions 0.4.0 and 0.5.0](decisions/performance/fault-suite-0.4.0.md)
 - [The fault suite on 0.6.0 and 0.8.0](decisions/performance/fault-suite-0.8.0.md)
+- [The performance of 1.0.0](decisions/performance/performance-1.0.0.md)
 - [The fault suite of 1.0.0 at 800 receivers](decisions/performance/fault-suite-1.0.0.md)
 - [Faults that one machine cannot absorb at 800 receivers](decisions/performance/faults-at-800.md)
 - [Faults that need separate machines](decisions/performance/faults-on-separate-machines.md)

@@ -169,3 +169,31 @@ random: sampled 5, match rate 1, term error 0.3461, falsely late 0, falsely offl
 PASSED
 --- 94 s, steal 0.05
 ```
+
+On `field` links with `surge` traffic, at commit 0649a62. `backlog-partition` was not run that way. The partition's recovery also changed the leader.
+
+```
+=== coordinator,server-loss,mass-restart,partition --links field --scenario surge
+coordinator: sampled 5, match rate 1, term error 0.3261, falsely late 0, falsely offline 0
+ active killed 519 871 931 0 43.4% s until under 200 ms 4.016, replaced 1, recovered in s 0.4
+ slowest, in ms: map 69 of 659: measurement 148, quorum_2 191, stragglers_2 89, quorum_3 248, quorum_4 126
+ active frozen 381 891 924 0 36.6% s until under 200 ms 4.287, replaced 1, recovered in s 0.9
+ slowest, in ms: map 27 of 757: election 520, quorum_2 81, quorum_3 116
+ active cut off outbound 429 945 963 0 42.9% s until under 200 ms 5.211, replaced 1, recovered in s 1.7
+ slowest, in ms: map 29 of 822: election 384, quorum_2 106, stragglers_2 50, quorum_3 166, stragglers_3 97
+ active cut off inbound 462 1191 1261 0 33.2% s until under 200 ms 4.698, replaced 1, recovered in s 1.3
+ slowest, in ms: map 16 of 779: election 542, measurement 70, quorum_2 196, stragglers_2 113, quorum_3 175, stragglers_3 97
+server-loss: sampled 5, match rate 1, term error 0.2288, falsely late 0, falsely offline 0
+ a server loses power 521 1638 1707 0 6.5% max ms with gateway failover 1710, recovered in s 6
+ slowest, in ms: map 663 of 1196: measurement 200, quorum_2 381, stragglers_2 207, quorum_3 394, stragglers_3 197, save 129
+mass-restart: sampled 5, match rate 1, term error 0.1668, falsely late 0, falsely offline 0
+ a third of the receivers 1139 2947 3006 0 19.2% recovered in s 9.1
+ slowest, in ms: map 203 of 1028: measurement 1313, quorum_2 1056, stragglers_2 182, quorum_3 202, stragglers_3 153
+partition: sampled 5, match rate 1, term error 0.2084, falsely late 0, falsely offline 0
+ 45% cut off 614 2187 2325 933 0.1% maps again in s 6.221
+ recovery 2948 8013 8740 0 26.0% added p99 ms 7326, x real time 0.112, recovered in s 5.6
+ slowest, in ms: map 2669 of 7395: election 3825, opening 779, stragglers_1 711, stragglers_2 816, quorum_3 492, stragglers_3 520, stragglers_4 658
+14,762 frames of 800 receivers, read by 11 clients; 11,809,600 measurements sent, 11,766,045 acknowledged, 43,555 refused; 933 maps recovered
+FAILED: 13 checks
+--- 234 s, steal 0.03
+```
