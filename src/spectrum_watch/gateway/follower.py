@@ -39,10 +39,13 @@ from spectrum_watch.protocol.reads import (
     EndReport,
     HolderStatus,
     Read,
+    RedactionQuery,
+    RedactionReply,
     Segment,
     Subscribe,
 )
 from spectrum_watch.protocol.records import decode_frames
+from spectrum_watch.protocol.redactions import RedactionSignature
 from spectrum_watch.protocol.traces import Traces
 from spectrum_watch.replication.quorum import compute_majority
 
@@ -58,10 +61,11 @@ CHANGE_RETRY_S = 1.0
 CHANGE_TIMEOUT_S = 10.0
 """In addition to two frame periods and `insufficient_timeout_ms`: a change is saved once the next
 frame has ended, and that frame may wait for a quorum."""
+REDACTION_TIMEOUT_S = 10.0
 DISK_SAMPLE_INTERVAL_S = 10.0
 DISK_SAMPLE_COUNT = 360
 
-Result = Segment | ChangeResult | UnavailableError
+Result = Segment | ChangeResult | list[RedactionSignature] | UnavailableError
 
 _NO_COORDINATOR = CoordinatorStatus(False, [], (), (), {}, {})
 
@@ -89,12 +93,14 @@ class HolderView:
 
 @dataclass
 class _Request:
-    message: Read | Change
+    message: Read | Change | RedactionQuery
     deadline: float
     retry_time: float = 0.0
     holder_number: int | None = None
     was_sent: bool = False
     is_abandoned: Callable[[], bool] = bool
+    signatures: dict[int, RedactionSignature | None] = field(default_factory=dict)
+    """By number, the holders that were sent the `RedactionQuery`, and their answers."""
 
 
 class Follower(StateMachine):
@@ -171,6 +177,12 @@ class Follower(StateMachine):
         self._requests[request_id] = _Request(Read(request_id, frame), now + READ_TIMEOUT_S)
         return request_id
 
+    def request_redaction(self, previous_hash: bytes, record: bytes, now: float) -> int:
+        """Start collecting a majority's signatures of the redaction of `record`."""
+        query = RedactionQuery(next(self._request_ids), previous_hash, record)
+        self._requests[query.request_id] = _Request(query, now + REDACTION_TIMEOUT_S)
+        return query.request_id
+
     def cancel_read(self, request_id: int) -> None:
         """Send the read no more, and give it no result."""
         self._requests.pop(request_id, None)
@@ -207,6 +219,7 @@ class Follower(StateMachine):
             self.holders[peer.number] = HolderView()
             self._connected_holders.remove(peer)
             for request in self._requests.values():
+                request.signatures.pop(peer.number, None)
                 if request.holder_number == peer.number:
                     request.retry_time, request.was_sent = now, False
         else:
@@ -225,6 +238,11 @@ class Follower(StateMachine):
             case EndReport():
                 self.holders[peer.number].end_report = message
                 self._note_holder_end(peer.number, message.saved_end_frame, now)
+            case RedactionReply() if request := self._requests.get(message.request_id):
+                request.signatures[peer.number] = message.signature
+                signatures = [item for item in request.signatures.values() if item]
+                if len(signatures) >= compute_majority(len(self.holders)):
+                    self._finish(message.request_id, signatures)
             case CoordinatorStatus():
                 self._coordinators.pop(peer.number, None)
                 self._coordinators[peer.number] = now, self._pages[peer].merge_status(message)
@@ -309,15 +327,12 @@ class Follower(StateMachine):
         elif isinstance(message, Read) and message.frame < self.cut.start_frame:
             self._finish(message.request_id, TruncatedError(message.frame, self.cut.oldest_frame))
         elif now >= request.deadline:
-            reason = (
-                f"no holder serves frame {message.frame}"
-                if isinstance(message, Read)
-                else "no coordinator confirmed the change; it may or may not have been saved"
-            )
             self.counters["request_timeouts"] += 1
-            self._finish(message.request_id, UnavailableError(reason))
+            self._finish(message.request_id, UnavailableError(_describe_timeout(message)))
         elif isinstance(message, Read):
             self._send_read(request, message, now)
+        elif isinstance(message, RedactionQuery):
+            self._send_redaction_query(request)
         else:
             self._send_change(request, message, now)
 
@@ -364,7 +379,26 @@ class Follower(StateMachine):
                 self.send(NodeId(Role.HOLDER, number), read)
                 return
 
+    def _send_redaction_query(self, request: _Request) -> None:
+        for peer in self._connected_holders:
+            status = self.holders[peer.number].status
+            if status and status.signs_redactions and peer.number not in request.signatures:
+                request.signatures[peer.number] = None
+                self.send(peer, request.message)
+
     def _finish(self, request_id: int, result: Result) -> None:
         del self._requests[request_id]
         if request_id != self._gap_request_id:
             self.results.append((request_id, result))
+
+
+def _describe_timeout(message: Read | Change | RedactionQuery) -> str:
+    if isinstance(message, Read):
+        return f"no holder serves frame {message.frame}"
+    if isinstance(message, RedactionQuery):
+        return (
+            f"no majority of the holders signed frame {decode_frames(message.record).start} "
+            "without its administrative changes; they must be reachable, have valid "
+            "certificates, and run a release after 1.0.0"
+        )
+    return "no coordinator confirmed the change; it may or may not have been saved"

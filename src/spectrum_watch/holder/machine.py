@@ -37,6 +37,8 @@ from spectrum_watch.protocol.reads import (
     HolderStatus,
     Read,
     ReadForm,
+    RedactionQuery,
+    RedactionReply,
     Segment,
     Subscribe,
 )
@@ -210,6 +212,8 @@ class Holder(StateMachine):
             self._handle_subscribe(peer)
         elif type(message) is EndQuery:
             self._handle_end_query(peer, message, now)
+        elif type(message) is RedactionQuery:
+            self._handle_redaction_query(peer, message)
         elif type(message) is Prepare:
             self._handle_prepare(peer, message, now)
         elif self._write_error is not None:
@@ -457,6 +461,11 @@ class Holder(StateMachine):
         )
         self.send(peer, EndReport(query.sent_at, saved_frame, is_confirmed))
 
+    def _handle_redaction_query(self, peer: NodeId, query: RedactionQuery) -> None:
+        arguments = query.previous_hash, query.record, self._read_wall_clock()
+        if self._signer and (signature := self._signer.sign_redaction(*arguments)):
+            self.send(peer, RedactionReply(query.request_id, signature))
+
     def _publish(self) -> bool:
         """Send newly saved records to the subscribers, and return whether any were sent."""
         window = self.log.window
@@ -514,6 +523,7 @@ class Holder(StateMachine):
             self._read_wall_clock(),
             self._signer is not None,
             self.log.cut,
+            signs_redactions=self._signer is not None,
         )
         for gateway in gateways:
             self.send(gateway, status)

@@ -4,10 +4,14 @@ A holder serves only records below its commit index, and none while it is recove
 """
 
 from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta
 
 from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.records import Frame
+from spectrum_watch.protocol.redactions import RedactionSignature
 
 
 class Subscribe(Message, frozen=True, tag=40):
@@ -54,6 +58,8 @@ class HolderStatus(Message, frozen=True, tag=43):
     unix_time: float | None = None
     signs_checkpoints: bool = True
     cut: SavedCut = NO_CUT
+    signs_redactions: bool = False
+    """Whether it answers a `RedactionQuery`. No holder of protocol 9 does."""
 
 
 class EndQuery(Message, frozen=True, tag=44):
@@ -70,5 +76,19 @@ class EndReport(Message, frozen=True, tag=45):
     """A leader holds this holder's lease, and has announced no later saved frame."""
 
 
-GatewayToHolder = Subscribe | Read | EndQuery
-HolderToGateway = Segment | HolderStatus | EndReport
+class RedactionQuery(Message, frozen=True, tag=56):
+    """Ask for a signature of the record's redaction. Protocol 10."""
+
+    request_id: int
+    previous_hash: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    """A longer one could hide a part of the record."""
+    record: bytes
+
+
+class RedactionReply(Message, frozen=True, tag=57):
+    request_id: int
+    signature: RedactionSignature
+
+
+GatewayToHolder = Subscribe | Read | EndQuery | RedactionQuery
+HolderToGateway = Segment | HolderStatus | EndReport | RedactionReply

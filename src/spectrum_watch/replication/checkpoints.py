@@ -16,7 +16,12 @@ from spectrum_watch.protocol.checkpoints import (
     format_statement,
 )
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.records import compute_genesis_hash
+from spectrum_watch.protocol.records import compute_genesis_hash, decode_frames, extend_hash
+from spectrum_watch.protocol.redactions import (
+    RedactionSignature,
+    format_redaction_statement,
+    redact_record,
+)
 from spectrum_watch.protocol.replication import Position, SignedPosition
 
 if TYPE_CHECKING:
@@ -57,16 +62,29 @@ class CheckpointSigner:
             return None
         position = window.positions[window.find_record(frame - 1) + 1]
         self._next_frame = position.frame + 1
-        frames, signer, seconds = range(from_frame, position.frame), self._signer, int(unix_time)
-        if seconds not in signer.valid_times:  # The frame's time does not depend on this clock.
-            seconds = int(self._band.get_start_time(position.frame))
-        if seconds not in signer.valid_times:
+        frames, signer = range(from_frame, position.frame), self._signer
+        if (seconds := self._choose_valid_time(unix_time, position.frame)) is None:
             return None  # An invalid signature would displace a valid one from the checkpoint.
         text = format_statement(self._genesis_hash, frames, position.hash, seconds)
         signature = HolderSignature(
             frames.start, seconds, signer.certificate, signer.sign_text(text)
         )
         return SignedPosition(position, signature)
+
+    def sign_redaction(
+        self, previous_hash: bytes, record: bytes, unix_time: float
+    ) -> RedactionSignature | None:
+        """Return None if the certificate is not valid."""
+        if (seconds := self._choose_valid_time(unix_time, decode_frames(record).stop)) is None:
+            return None
+        redacted, record_hash = redact_record(record), extend_hash(previous_hash, record)
+        text = format_redaction_statement(previous_hash, redacted, record_hash, seconds)
+        return RedactionSignature(seconds, self._signer.certificate, self._signer.sign_text(text))
+
+    def _choose_valid_time(self, unix_time: float, frame: int) -> int | None:
+        """The time of `frame` does not depend on this holder's clock."""
+        candidates = int(unix_time), int(self._band.get_start_time(frame))
+        return next((item for item in candidates if item in self._signer.valid_times), None)
 
 
 class CheckpointCollector:
