@@ -27,9 +27,12 @@ class Observation(Struct, omit_defaults=True):
 
     A region is uncovered in a map if under half of its roster contributed. `partial_count`
     resolved maps have one; `uncovered_regions` counts maps per region. `stale_s` is the age of
-    the latest map, if that is overdue and the query reaches beyond it. `includes_unknown_regions`
-    is present if this page's `region` filter kept items that have no levels. `truncated_count` is
-    present if the interval starts before the log's `oldest_frame`; no other count has those frames.
+    the latest map, if that is overdue and the query or an ongoing item reaches beyond it.
+    `includes_unknown_regions` is present if this page's `region` filter kept items that have no
+    levels. `truncated_count` is present if the interval starts before the log's `oldest_frame`; no
+    other count has those frames.
+    `depends_on_recovery` is present if the recovery of frames outside the interval can still change
+    this list: an emission reaches such a frame, or the alerts of recovered maps are pending.
 
     `detection_limit_db` is the highest of the resolved maps: a weaker emitter can be present where
     they list nothing. It is null if there is none, or if one has no limit (up to release 0.6.0).
@@ -45,6 +48,7 @@ class Observation(Struct, omit_defaults=True):
     includes_unknown_regions: bool = False
     truncated_count: int = 0
     covariance_count: int = 0
+    depends_on_recovery: bool = False
 
 
 def convert_to_frame(band: Band, instant: datetime) -> int:

@@ -113,6 +113,7 @@ def print_list(
     def iterate_items() -> Iterator[Any]:
         for page in chain([first_page], pages):
             observation.includes_unknown_regions |= page.observation.includes_unknown_regions
+            observation.depends_on_recovery |= page.observation.depends_on_recovery
             yield from getattr(page, name)
 
     items = iterate_items()

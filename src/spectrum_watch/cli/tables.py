@@ -154,6 +154,8 @@ def list_caveats(observation: Observation) -> Iterator[str]:
     if count := observation.frame_counts["insufficient"]:
         awaiting_count = observation.awaiting_recovery_count
         yield f"{count:,} frames have no map; {awaiting_count:,} of them await recovery."
+    if observation.depends_on_recovery:
+        yield "The recovery of an outage is unfinished, and can still change this list."
     if count := observation.frame_counts["saturated"] - observation.covariance_count:
         yield f"{count:,} maps are saturated, and list only some of the occupied channels."
     if count := observation.covariance_count:

@@ -1,7 +1,7 @@
 """Emission queries, answered by replaying blocks of the log from their checkpoints."""
 
 import sqlite3
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from heapq import merge
 from itertools import chain, groupby, islice
 from typing import NamedTuple
@@ -46,6 +46,15 @@ class EmissionCursor(NamedTuple):
     """The moved emissions below this channel have been listed."""
 
 
+class Dependence(NamedTuple):
+    """What can still change the emissions of a selection, apart from its own frames."""
+
+    is_open: bool
+    """One of them has not ended."""
+    awaits_recovery: bool
+    """One of them reaches a frame outside the selection that awaits recovery."""
+
+
 def parse_cursor(text: str) -> EmissionCursor:
     return EmissionCursor(*map(int, text.split("-")))
 
@@ -59,23 +68,27 @@ def read_emissions(
     limit: int,
     stale_s: float | None = None,
     origin: OriginQuery = ANY_ORIGIN,
+    log_stale_s: float | None = None,
 ) -> bytes:
+    """`log_stale_s` is the `stale_s` of an answer that reaches the log's end."""
     with open_snapshot(reader, frames.stop) as database:
-        origins = OriginSearch(reader, database)
+        origins, search = OriginSearch(reader, database), EmissionSearch(reader, database)
+        dependence = search.check_selection(frames, channels)
+        stale_s = log_stale_s if dependence.is_open and stale_s is None else stale_s
         page = api.EmissionPage(
             api.describe_interval(reader.configuration.band, frames),
             *find_emissions(
-                reader, database, origins, frames, channels, min_frame_count, cursor, limit, origin
+                search, origins, frames, channels, min_frame_count, cursor, limit, origin
             ),
             read_observation(reader, database, frames, stale_s),
         )
         page.observation.includes_unknown_regions = origins.has_unknown_regions
+        page.observation.depends_on_recovery = dependence.awaits_recovery
     return encode_json(page)
 
 
 def find_emissions(
-    reader: LogReader,
-    database: sqlite3.Connection,
+    search: "EmissionSearch",
     origins: OriginSearch,
     frames: range,
     channels: range,
@@ -85,7 +98,6 @@ def find_emissions(
     origin: OriginQuery = ANY_ORIGIN,
 ) -> tuple[list[api.Emission], str | None]:
     """Return a page of emissions, and the cursor of the next."""
-    band, search = reader.configuration.band, EmissionSearch(reader, database)
     limit = origin.limit_page(limit)
     origins.check_region(origin.region)
     cursor = cursor or EmissionCursor(0, 0)
@@ -117,8 +129,7 @@ def find_emissions(
     moved.sort(key=lambda item: item.first_channel)
     found = list(islice(chain(moved, matches), limit + 1))
     next_key = get_key(found.pop()) if len(found) > limit else search.unsearched_key
-    emissions = list(_describe_emissions(band, found, set(map(get_key, search.ongoing))))
-    search.check_complete(found)
+    emissions = list(_describe_emissions(search.band, found, set(map(get_key, search.ongoing))))
     for emission in emissions:
         emission.origin = origins.find_listed_origin(origin, LevelExtent(*_get_extent(emission)))
     return emissions, search.format_cursor(cursor, next_key) if next_key else None
@@ -136,7 +147,8 @@ class EmissionSearch:
         position = read_position(database)
         assert position is not None
         self._end_frame, self._unrecovered = position.end_frame, position.unrecovered
-        self._all_channels = range(reader.configuration.band.channel_count)
+        self.band = reader.configuration.band
+        self._all_channels = range(self.band.channel_count)
         self.ongoing = merge_runs(read_state(database, FRAME_LIMIT).runs)
         self.unsearched_key: Key | None = None
 
@@ -161,10 +173,31 @@ class EmissionSearch:
             fields = EmissionCursor(*key, self._end_frame)
         return "-".join(map(str, fields))
 
-    def check_complete(self, emissions: list[Emission]) -> None:
-        """Fail if one of `emissions` is open only because the index lags behind the log."""
-        if not set(map(get_key, self.ongoing)).isdisjoint(map(get_key, emissions)):
+    def check_selection(self, frames: range, channels: range) -> Dependence:
+        """Fail if records that the index lacks can change an emission that overlaps the selection.
+
+        That includes one that a filter omits in its present state.
+        """
+        is_open = _has_earlier_run(self.ongoing, channels, frames.stop)
+        later = [start for start, _ in self._unrecovered if start >= frames.stop][:1]
+        earlier = [stop for _, stop in self._unrecovered if stop <= frames.start][-1:]
+        spans = [range(frames.stop - 1, start) for start in later]
+        spans += [range(stop, frames.start + 1) for stop in earlier]
+        awaits_recovery = any(self._is_spanned(span, channels) for span in spans)
+        if is_open or awaits_recovery:
             require_current(self._reader, self._database)
+        return Dependence(is_open, awaits_recovery)
+
+    def _is_spanned(self, frames: range, channels: range) -> bool:
+        """Return whether a run on one of `channels` is open throughout `frames`."""
+        database, block_frame = self._database, blocks.get_block_start(frames[-1])
+        state, next_frame = read_state(database, block_frame), frames.start + 1
+        if next_frame <= block_frame and not _has_earlier_run(state.runs, channels, next_frame):
+            return False
+        tracker = EmissionTracker(read_regions(database), state)
+        for record in iterate_maps(self._reader, database, range(block_frame, frames.stop)):
+            tracker.add_record(record)
+        return _has_earlier_run(tracker.runs.values(), channels, next_frame)
 
     def list_open(self, block_frame: int) -> list[Emission]:
         """Return the emissions that began before a block and had not ended."""
@@ -219,6 +252,15 @@ class EmissionSearch:
             emissions = merge_runs(run for run in ended if run.start_frame >= block_frame)
             emissions += self.iterate_long(block, self._all_channels, 1)
             yield maps, sorted(emissions, key=get_key)
+
+
+def _has_earlier_run(runs: Iterable[Emission], channels: range, frame: int) -> bool:
+    return any(
+        item.start_frame < frame
+        and item.first_channel < channels.stop
+        and item.last_channel >= channels.start
+        for item in runs
+    )
 
 
 def _describe_emissions(

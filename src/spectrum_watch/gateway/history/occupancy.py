@@ -9,7 +9,7 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history import counts
 from spectrum_watch.gateway.history.counts import MINUTE_MS, Vector
 from spectrum_watch.gateway.history.database import open_snapshot
-from spectrum_watch.gateway.history.emissions import find_emissions
+from spectrum_watch.gateway.history.emissions import EmissionSearch, find_emissions
 from spectrum_watch.gateway.history.levels import OriginSearch
 from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.history.observation import describe_observation
@@ -79,8 +79,9 @@ def read_activity(
         vector, _ = sums = counts.sum_channels(reader, database, frames)
         observation = describe_observation(reader, database, frames, stale_s, sums)
         arguments = frames, channels, 1, None, ACTIVITY_EMISSION_COUNT
-        origins = OriginSearch(reader, database)
-        emissions, next_cursor = find_emissions(reader, database, origins, *arguments)
+        origins, search = OriginSearch(reader, database), EmissionSearch(reader, database)
+        observation.depends_on_recovery = search.check_selection(frames, channels).awaits_recovery
+        emissions, next_cursor = find_emissions(search, origins, *arguments)
         licensing = load_licensing(database, band, frame)
     samples = _describe_total(band, vector, frames, channels)
     licences = dict.fromkeys(

@@ -40,6 +40,7 @@ from spectrum_watch.gateway.routes.parameters import (
 )
 from spectrum_watch.gateway.routes.queries import (
     count_frames,
+    get_log_staleness,
     get_staleness,
     open_feed,
     run_query,
@@ -164,9 +165,8 @@ async def get_emissions(
     frames, stale_s = await select_frames(gateway, query)
     min_frame_count = count_frames(gateway, query.min_duration_s)
     arguments = frames, channels, min_frame_count, cursor, query.limit, stale_s
-    return await run_query(
-        gateway, frames.stop, emissions.read_emissions, *arguments, query.get_origin_query()
-    )
+    options = query.get_origin_query(), get_log_staleness(gateway)
+    return await run_query(gateway, frames.stop, emissions.read_emissions, *arguments, *options)
 
 
 @router.get("/v1/origin", responses=describe_responses(api.Origin))

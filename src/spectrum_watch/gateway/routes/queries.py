@@ -20,6 +20,7 @@ from spectrum_watch.gateway.history.blocks import (
 from spectrum_watch.gateway.index_feed import IndexFeed
 from spectrum_watch.gateway.problems import get_stale_age
 from spectrum_watch.gateway.routes.parameters import (
+    END_OF_LOG,
     MAP_HORIZON_S,
     IntervalParameters,
     StreamParameters,
@@ -46,6 +47,11 @@ def get_staleness(gateway: Gateway, requested_end_frame: int, end_frame: int) ->
     if requested_end_frame <= end_frame:
         return None
     return get_stale_age(gateway.log.configuration, end_frame - 1, time.time())
+
+
+def get_log_staleness(gateway: Gateway) -> float | None:
+    """Return the `Observation.stale_s` of an answer that reaches the log's end."""
+    return get_staleness(gateway, END_OF_LOG, gateway.log.follower.saved_end_frame)
 
 
 async def run_query(
