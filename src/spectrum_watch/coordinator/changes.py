@@ -7,6 +7,9 @@ A change is accepted only if those two parts cover the whole log.
 An abandoned change overtakes no later one. The gateway gets a ticket, and only then checks that its
 client is still connected. Accepting a change invalidates every earlier ticket, as does a new term.
 While an overtaken change fetches another ticket, new changes get none, so it cannot starve.
+
+A signed setting can revoke a token or outdate another setting, so a change is accepted only once
+its gateway has checked it against every setting that precedes it in the log.
 """
 
 from bisect import bisect_right
@@ -64,7 +67,7 @@ class ChangeSchedule:
             roster, frame = Roster.from_record(last_record), last_record.end_frame
             roster.check_size(self._band)
         self._rosters = [(0, roster)]
-        self._known_start_frame = self._next_free_frame = frame
+        self._known_start_frame = self._next_free_frame = self._settings_end_frame = frame
         self._unsaved: deque[_UnsavedChange] = deque()
         self._results: dict[_Key, ChangeResult] = {}
         self._replies: list[_Reply] = []
@@ -92,6 +95,7 @@ class ChangeSchedule:
             return
         if (
             change.checked_end_frame < self._known_start_frame
+            or not self._has_checked_settings(change)
             or len(self._unsaved) >= MAX_UNSAVED_CHANGE_COUNT
             or any(_get_key(item.gateway, item.change) == key for item in self._unsaved)
             or (change.action is RosterAction.DISCARD and self._has_unsaved_retirement())
@@ -120,8 +124,14 @@ class ChangeSchedule:
                     return
             self._rosters.append((frame, roster))
         self._unsaved.append(_UnsavedChange(frame, gateway, change))
+        if change.is_setting:
+            self._settings_end_frame = frame + 1
         change_count = sum(item.frame == frame for item in self._unsaved)
         self._next_free_frame = frame + (change_count >= count_changes_per_frame(self._band))
+
+    def _has_checked_settings(self, change: Change) -> bool:
+        end_frame = change.settings_end_frame
+        return end_frame is None or end_frame >= self._settings_end_frame
 
     def _has_unsaved_retirement(self) -> bool:
         """Until it is saved, further frames with those receivers can become unrecovered."""

@@ -364,7 +364,8 @@ class Follower(StateMachine):
             request.message = replace(change, checked_end_frame=self.saved_end_frame)
         if (number := self.get_active_coordinator(now)) is not None:
             request.retry_time, request.was_sent = now + CHANGE_RETRY_S, True
-            self.send(NodeId(Role.COORDINATOR, number), request.message)
+            message = replace(request.message, settings_end_frame=tail.end_frame)
+            self.send(NodeId(Role.COORDINATOR, number), message)
 
     def _send_read(self, request: _Request, read: Read, now: float) -> None:
         previous = request.holder_number

@@ -56,6 +56,11 @@ class Change(Message, frozen=True, tag=50):
     quiet_level: QuietLevelSetting | None = None
     max_frame_count: int | None = None
     """A `DISCARD` is refused without it, or if it could close more frames."""
+    is_setting: bool = False
+    """Whether `attachment` is a signed setting."""
+    settings_end_frame: int | None = None
+    """The gateway has checked the change, and its token, against the settings before this frame.
+    None from release 1.0.0."""
 
 
 class ChangeTicket(Message, frozen=True, tag=53):
