@@ -26,7 +26,7 @@ from spectrum_watch.gateway.history.emissions import EmissionSearch
 from spectrum_watch.gateway.history.sites import read_regions
 from spectrum_watch.gateway.maps import generate_json_lines
 from spectrum_watch.gateway.pool import WorkerPool
-from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.gateway.worker import LogEnd, LogReader, RequestJob
 
 MAX_EXPORT_COUNT = 4
 PARALLEL_PART_COUNT = 3
@@ -70,13 +70,13 @@ class Exporter:
         self._slots = asyncio.Semaphore(MAX_EXPORT_COUNT)
 
     async def generate_file(
-        self, name: ExportFormat, frames: range, use_recovered: bool
+        self, name: ExportFormat, frames: range, use_recovered: bool, end: LogEnd | None = None
     ) -> AsyncGenerator[bytes]:
-        if name == "sigmf":
-            chunks = self._generate_parts(generate_sigmf_part, frames)
-        else:
+        """`end` is the log's at the request."""
+        job: PartJob = generate_sigmf_part
+        if name != "sigmf":
             job = partial(generate_maps_part, name=name, use_recovered=use_recovered)
-            chunks = self._generate_parts(job, frames)
+        chunks = self._generate_parts(RequestJob(job, end) if end else job, frames)
         has_extra_comma = name == "sigmf"  # No part knows that its annotation is the first.
         async with self._get_free_slot(), aclosing(chunks):
             async for chunk in chunks:
@@ -142,6 +142,8 @@ def generate_maps_part(
 
 def _encode_sigmf_header(reader: LogReader, frames: range) -> bytes:
     with open_snapshot(reader, frames.stop) as database:
+        all_channels = range(reader.configuration.band.channel_count)
+        EmissionSearch(reader, database).check_selection(frames, all_channels)
         code = counts.sum_channels(reader, database, frames).vector.item(counts.WORST_LIMIT)
     return sigmf.encode_header(reader.configuration.band, frames, counts.decode_limit(code))
 
@@ -155,6 +157,7 @@ def generate_sigmf_part(
     with open_snapshot(reader, part.stop) as database:
         require_rows(database, part.start)
         search, maps = EmissionSearch(reader, database), []
+        search.check_selection(part, range(band.channel_count))
         earlier = search.list_open(get_block_start(part.start))
         emissions = list(earlier) if is_first else []
         for block_maps, block_emissions in search.replay_blocks(part):

@@ -16,6 +16,7 @@ from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S, Follower, Result
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
+from spectrum_watch.protocol.redactions import RedactionSignature
 from spectrum_watch.protocol.settings import SignedSetting
 from spectrum_watch.replication.archive import ArchiveError, open_archive
 from spectrum_watch.transport.server import Server
@@ -154,6 +155,12 @@ class MapLog:
             self.follower.cancel_read(request_id)
             self._futures.pop(request_id, None)
         assert isinstance(result, Segment)
+        return result
+
+    async def sign_redaction(self, previous_hash: bytes, record: bytes) -> list[RedactionSignature]:
+        request_id = self.follower.request_redaction(previous_hash, record, time.monotonic())
+        result = await self._wait_for_result(request_id)
+        assert isinstance(result, list)
         return result
 
     async def find_change(self, client: ChangeRequest) -> tuple[bool, int]:

@@ -14,7 +14,7 @@ from enum import Enum, auto
 from functools import partial, reduce
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from spectrum_watch.configuration import Configuration, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
@@ -29,6 +29,7 @@ from spectrum_watch.logs import configure_logging
 from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import MapRecord, extend_hash
+from spectrum_watch.protocol.redactions import RedactionSignature
 from spectrum_watch.replication.archive import Archive, ArchiveError
 
 NICENESS = 10
@@ -39,9 +40,16 @@ class Reply(Enum):
     GET_END = auto()
     GET_CUT = auto()
     GET_ADDED_RECEIVERS = auto()
+    SIGN_REDACTION = auto()
     CHUNK = auto()
     RETURN = auto()
     RAISE = auto()
+
+
+class LogEnd(NamedTuple):
+    frame: int
+    is_current: bool
+    """Whether the gateway knew that no later frame was saved."""
 
 
 @dataclass(frozen=True)
@@ -59,6 +67,10 @@ class LogReader:
     archive: Archive | None = None
     masks_errors: bool = False
     """Whether a malformed map is read as `insufficient`, as the index has it."""
+    request_end: LogEnd | None = None
+    """The log's end when the job's HTTP request arrived. See `RequestJob`."""
+    sign_redaction: Callable[[bytes, bytes], list[RedactionSignature]] = lambda *_: []
+    """Returns a majority of the holders' signatures for a previous hash and an encoded record."""
 
     def list_receivers(self) -> tuple[ReceiverSite, ...]:
         return self.configuration.receivers + self.get_added_receivers()
@@ -122,12 +134,23 @@ def run_index_job(reader: LogReader, job: Callable[..., Any], *arguments: Any) -
     return job(replace(reader, masks_errors=True), *arguments)
 
 
+@dataclass(frozen=True)
+class RequestJob:
+    """Judges a job's freshness as of its request, so that queueing and computing do not age it."""
+
+    job: Callable[..., Any]
+    request_end: LogEnd
+
+    def __call__(self, reader: LogReader, *arguments: Any) -> Any:
+        return self.job(replace(reader, request_end=self.request_end), *arguments)
+
+
 def import_job_module(reader: LogReader, name: str) -> None:
     importlib.import_module(name)
 
 
 def serve_jobs(connection: Connection) -> None:
-    def ask_parent(kind: Reply, *arguments: int) -> Any:
+    def ask_parent(kind: Reply, *arguments: int | bytes) -> Any:
         connection.send((kind, arguments))
         result = connection.recv()
         if isinstance(result, UnavailableError | JobCancelledError):
@@ -154,6 +177,7 @@ def serve_jobs(connection: Connection) -> None:
         partial(ask_parent, Reply.GET_ADDED_RECEIVERS),
         partial(ask_parent, Reply.GET_CUT),
         archive,
+        sign_redaction=partial(ask_parent, Reply.SIGN_REDACTION),
     )
     while True:
         job, arguments = connection.recv()

@@ -38,7 +38,7 @@ _CHANNELS: dict[tuple[Role, Role], tuple[Any, int]] = {
     (Role.COORDINATOR, Role.HOLDER): (replication.CoordinatorToHolder, 32 * MIB),
     (Role.HOLDER, Role.COORDINATOR): (replication.HolderToCoordinator, 32 * MIB),
     (Role.HOLDER, Role.HOLDER): (replication.HolderToHolder, 32 * MIB),
-    (Role.GATEWAY, Role.HOLDER): (reads.GatewayToHolder, 256 * KIB),
+    (Role.GATEWAY, Role.HOLDER): (reads.GatewayToHolder, 32 * MIB),
     (Role.HOLDER, Role.GATEWAY): (reads.HolderToGateway, 32 * MIB),
     (Role.GATEWAY, Role.COORDINATOR): (control.GatewayToCoordinator, 2 * MIB),
     (Role.COORDINATOR, Role.GATEWAY): (control.CoordinatorToGateway | reads.Segment, 8 * MIB),
