@@ -30,6 +30,8 @@ from spectrum_watch.protocol.traces import BUCKET_BOUNDS_S, Histograms
 
 PREFIX = "spectrum_watch_"
 
+_GaugeRows = list[tuple[str, str, float | None]]
+
 
 class MetricsSnapshot(msgspec.Struct):
     unix_time: float
@@ -53,23 +55,11 @@ class ClusterCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         snapshot = self._snapshot
-        status, fleet = snapshot.status, snapshot.fleet
-        for name, description, value in _list_gauges(status, snapshot.unix_time):
-            if value is not None:
-                yield GaugeMetricFamily(PREFIX + name, description, value)
-        statuses = {name: name == status.last_map_status for name in STATUS_NAMES.values()}
-        yield _create_gauge("map_status", "1 for the latest map's status.", "status", statuses)
-        if latency := status.latency:
-            yield _create_latency_summary(latency)
+        status = snapshot.status
+        yield from _create_gauges(_list_own_gauges(status, snapshot.unix_time))
+        if status.serving:  # Outdated values would raise or suppress alerts about the cluster.
+            yield from _collect_cluster_state(snapshot)
         yield _create_stage_histograms(snapshot.histograms)
-        yield from _collect_radios(fleet.receivers)
-        coverage = {item.region: item.coverage for item in fleet.regions}
-        yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
-        yield from _collect_delays("region", {item.region: item for item in fleet.regions})
-        yield from _collect_delays("receiver", {item.id: item for item in fleet.receivers})
-        slow = {number: number in status.slow_aggregators for number in snapshot.aggregators}
-        yield _create_gauge("aggregator_slow", "1 if its receivers have moved.", "aggregator", slow)
-        yield from _collect_solvers(snapshot.solvers, status)
         serving = {item.id: item.state == "serving" for item in status.holders}
         yield _create_gauge("holder_serving", "1 if the holder serves.", "holder", serving)
         for field in ("used_bytes", "free_bytes", "last_saved_frame"):
@@ -93,6 +83,23 @@ class ClusterCollector(Collector):
 def encode_metrics(_reader: LogReader, encoded_snapshot: bytes) -> bytes:
     snapshot = msgspec.msgpack.decode(encoded_snapshot, type=MetricsSnapshot)
     return generate_latest(ClusterCollector(snapshot)) + encode_event_counts(snapshot.event_counts)
+
+
+def _collect_cluster_state(snapshot: MetricsSnapshot) -> Iterator[Metric]:
+    status, fleet = snapshot.status, snapshot.fleet
+    yield from _create_gauges(_list_cluster_gauges(status))
+    statuses = {name: name == status.last_map_status for name in STATUS_NAMES.values()}
+    yield _create_gauge("map_status", "1 for the latest map's status.", "status", statuses)
+    if latency := status.latency:
+        yield _create_latency_summary(latency)
+    yield from _collect_radios(fleet.receivers)
+    coverage = {item.region: item.coverage for item in fleet.regions}
+    yield _create_gauge("region_coverage_ratio", "Contributors / roster.", "region", coverage)
+    yield from _collect_delays("region", {item.region: item for item in fleet.regions})
+    yield from _collect_delays("receiver", {item.id: item for item in fleet.receivers})
+    slow = {number: number in status.slow_aggregators for number in snapshot.aggregators}
+    yield _create_gauge("aggregator_slow", "1 if its receivers have moved.", "aggregator", slow)
+    yield from _collect_solvers(snapshot.solvers, status)
 
 
 def _collect_frames(snapshot: MetricsSnapshot) -> Iterator[Metric]:
@@ -136,7 +143,13 @@ def _collect_delays(
     yield _create_gauge(f"{label}_round_trip_seconds", "From the aggregator.", label, times)
 
 
-def _list_gauges(status: ClusterStatus, unix_time: float) -> list[tuple[str, str, float | None]]:
+def _create_gauges(rows: _GaugeRows) -> Iterator[Metric]:
+    for name, description, value in rows:
+        if value is not None:
+            yield GaugeMetricFamily(PREFIX + name, description, value)
+
+
+def _list_own_gauges(status: ClusterStatus, unix_time: float) -> _GaugeRows:
     saved, indexed = status.last_saved_frame, status.last_indexed_frame or status.first_frame - 1
     age_s = None if saved is None else unix_time - status.band.get_start_time(saved + 1)
     standby_count = sum(item.state == "standby" for item in status.coordinators)
@@ -146,9 +159,15 @@ def _list_gauges(status: ClusterStatus, unix_time: float) -> list[tuple[str, str
         ("last_saved_frame", "The latest saved frame.", saved),
         ("last_map_age_seconds", "Time since the latest saved frame ended.", age_s),
         ("index_lag_frames", "Saved frames not yet indexed.", saved and saved - indexed),
-        ("awaiting_recovery_frames", "They may still get a map.", status.awaiting_recovery_count),
         ("standby_coordinators", "Reachable coordinators that are not active.", standby_count),
         ("roster_size", "Receivers on the roster.", status.roster_size),
+        ("subscribers", "Open event streams on this gateway.", status.subscriber_count),
+    ]
+
+
+def _list_cluster_gauges(status: ClusterStatus) -> _GaugeRows:
+    return [
+        ("awaiting_recovery_frames", "They may still get a map.", status.awaiting_recovery_count),
         ("connected_receivers", "Receivers that are connected.", status.connected_receiver_count),
         ("usable_solvers", "Solvers that can take frames.", len(status.usable_solvers)),
         ("connected_aggregators", "Aggregators that answer.", status.connected_aggregator_count),
@@ -159,7 +178,6 @@ def _list_gauges(status: ClusterStatus, unix_time: float) -> list[tuple[str, str
             "1 if the latest map is saturated, and the covariance method has not resolved it.",
             status.last_map_status == "saturated" and status.last_map_method != "covariance",
         ),
-        ("subscribers", "Open event streams on this gateway.", status.subscriber_count),
     ]
 
 

@@ -21,7 +21,7 @@ async def encode_snapshot(gateway: Gateway, now: float) -> bytes:
     """Return a `MetricsSnapshot` as MessagePack, which encodes much faster than a pickle."""
     log, follower = gateway.log, gateway.log.follower
     fleet, counts = await build_fleet(gateway, now), await _collect_counts(follower, now)
-    expiries = read_expiries(gateway.cluster, gateway.node)
+    expiries = read_expiries(gateway.cluster, gateway.node, log.settings.trust.authorities)
     snapshot = MetricsSnapshot(
         unix_time=time.time(),
         status=build_status(gateway, now),

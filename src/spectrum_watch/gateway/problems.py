@@ -37,7 +37,8 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
         problems.append(describe_map_age(configuration, status.last_saved_frame, unix_time))
     else:
         problems.append(describe_first_frame(configuration, unix_time))
-    problems += list_certificate_problems(gateway.cluster, node, unix_time)
+    authorities = gateway.log.settings.trust.authorities
+    problems += list_certificate_problems(gateway.cluster, node, unix_time, authorities)
     problems += describe_receiver_problems(
         dict.fromkeys(
             gateway.sites.get_view().differing_ids,
