@@ -136,7 +136,7 @@ def test_damaged_file_is_replaced_from_a_peer(original, deployed):
     path.write_text('{"settings": [')
     with run_server(deployed, AGGREGATOR) as server, run_server(original, COORDINATOR):
         wait_until(lambda: server.settings.settings)
-    assert setting_files.read_setting_file(path) == {TRUST: setting}
+    assert setting_files.read_setting_file(path) == [setting]
 
 
 def test_retired_authority_neither_certifies_nor_signs(original, deployed):

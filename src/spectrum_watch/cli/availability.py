@@ -29,7 +29,9 @@ def check_availability(
     roles = {node.role for node in lost}.difference(_SITE_ROLES if knows_roster else ())
     _check_certified_nodes(cluster, lost, roles, remedy)
     if status:
-        _check_working_nodes(status, publisher.subscriber.get_fleet(), lost, remedy)
+        aggregators = set(cluster.configuration.list_nodes(Role.AGGREGATOR))
+        aggregators.difference_update(certificates.list_revoked_nodes(cluster, aggregators))
+        _check_working_nodes(status, publisher.subscriber.get_fleet(), lost, aggregators, remedy)
 
 
 def add_dependent_nodes(cluster: Cluster, nodes: Iterable[NodeId]) -> set[NodeId]:
@@ -60,9 +62,16 @@ def _check_certified_nodes(
 
 
 def _check_working_nodes(
-    status: ClusterStatus, fleet: Fleet, lost: Collection[NodeId], remedy: str
+    status: ClusterStatus,
+    fleet: Fleet,
+    lost: Collection[NodeId],
+    aggregators: Iterable[NodeId],
+    remedy: str,
 ) -> None:
-    """A node whose key was reissued is down until it restarts, which no file shows."""
+    """A node whose key was reissued is down until it restarts, which no file shows.
+
+    `aggregators` omits the revoked ones, since a receiver without a link to one lacks nothing.
+    """
     holders = [item.id for item in status.holders if item.state == "serving"]
     coordinators = [item.id for item in status.coordinators if item.state != "unreachable"]
     receivers = [item.id for item in fleet.receivers if item.state in ("contributing", "late")]
@@ -84,8 +93,9 @@ def _check_working_nodes(
     ):
         raise InputError(f"no other gateway serves; {remedy}")
     if any(NodeId(Role.AGGREGATOR, number) in lost for number in status.connected_aggregators):
-        prefix = f"{LINK_PROBLEM_PREFIX}{Role.AGGREGATOR}-"
-        if cut_off := [item for item in fleet.receivers if (item.problem or "").startswith(prefix)]:
+        prefixes = tuple(f"{LINK_PROBLEM_PREFIX}{node}:" for node in aggregators)
+        cut_off = [item for item in fleet.receivers if (item.problem or "").startswith(prefixes)]
+        if cut_off:
             raise InputError(
                 f"receiver {format_ids(item.id for item in cut_off)} may need that aggregator, "
                 f"given {cut_off[0].problem!r}; repair that link, or {remedy}"

@@ -15,7 +15,7 @@ from spectrum_watch.cli.options import (
     console,
     error_console,
 )
-from spectrum_watch.cli.settings import Publisher, load_original, open_publisher
+from spectrum_watch.cli.settings import Publisher, UnpublishedError, load_original, open_publisher
 from spectrum_watch.cluster import authority, certificates, settings
 from spectrum_watch.cluster.files import lock_configuration
 from spectrum_watch.cluster.nodes import parse_node
@@ -51,14 +51,18 @@ def certify_nodes(
 def _replace_keys(cluster: Cluster, nodes: list[NodeId], token: str | None, force: bool) -> None:
     certificates.check_holder_count(cluster)
     with open_publisher(cluster, token, nodes, requires_gateway=False) as publisher:
+        cluster = publisher.cluster
         if publisher.report and not force:
-            check_availability(publisher.cluster, publisher, nodes)
+            check_availability(cluster, publisher, nodes)
         nodes = nodes + certificates.list_revoked_nodes(cluster, _list_radios(nodes))
         certificates.revoke_certificates(cluster, nodes, f"reissue {format_nodes(nodes)}")
         _issue_certificates(cluster, nodes)
-        if publisher.report and (change := publisher.publish_settings()):
-            console.print(f"Revoked the previous keys at frame {change.frame}.")
-        else:
+        try:
+            if change := publisher.publish_settings():
+                console.print(f"Revoked the previous keys at frame {change.frame}.")
+        except UnpublishedError:
+            if publisher.report:
+                raise
             error_console.print(
                 f"warning: a running node may still accept the previous keys ({publisher.failure})."
                 f" Once a gateway serves, run `spectrum-watch publish {cluster.directory}`",

@@ -11,7 +11,7 @@ import typer
 from spectrum_watch.cli.availability import check_availability
 from spectrum_watch.cli.cluster import check_hosts, format_nodes
 from spectrum_watch.cli.options import ClusterOption, TokenOption, console
-from spectrum_watch.cli.settings import Publisher, load_original, open_publisher
+from spectrum_watch.cli.settings import Publisher, UnpublishedError, load_original, open_publisher
 from spectrum_watch.cli.tables import print_table
 from spectrum_watch.cluster import membership
 from spectrum_watch.cluster.nodes import parse_node
@@ -122,11 +122,13 @@ def _change_servers(
         for node in nodes:
             cluster.configuration.get_machine(node)  # Another command may have removed it.
         yield cluster, nodes, publisher
-        if publisher.report is None:
+        try:
+            publisher.publish_settings()
+        except UnpublishedError:
+            if publisher.report:
+                raise
             console.print(
                 f"No gateway answered ({publisher.failure}). The change is signed, and spreads "
                 "from the first node that starts with a new package.",
                 soft_wrap=True,
             )
-        else:
-            publisher.publish_settings()

@@ -8,17 +8,22 @@ from pathlib import Path
 import msgspec
 
 from spectrum_watch.api import CHANGE_ID_HEADER, SavedChange, SettingReport
-from spectrum_watch.cli.options import ClusterArgument, TokenOption, console
+from spectrum_watch.cli.options import ClusterArgument, TokenOption, console, error_console
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster import access, membership, settings
 from spectrum_watch.cluster.authority import load_current_authority
 from spectrum_watch.cluster.files import lock_configuration
 from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.settings import RECIPIENTS
+from spectrum_watch.protocol.settings import SERVERS, SignedSetting
 
 RETRY_TIMEOUT_S = 3.0
 CHANGE_TIMEOUT_S = 20.0
+MAX_ATTEMPT_COUNT = 10
+
+
+class UnpublishedError(InputError):
+    """A version is signed and in the directory, but no gateway has confirmed it."""
 
 
 class Publisher:
@@ -39,48 +44,95 @@ class Publisher:
             cluster_id=configuration.cluster_id,
         )
         self.report: SettingReport | None = None
-        """What was in force at the start. None if no gateway told, for the reason `failure`."""
+        """As last fetched. None if no gateway told, for the reason `failure`."""
         self.failure: Exception | None = None
+        self.discarded: list[SignedSetting] = []
+        """The directory's versions that conflicted with those in force."""
 
-    def fetch_settings(self) -> None:
+    def fetch_settings(self) -> bool:
+        """Merge the settings in force into the directory, and return whether they are news."""
+        previous = self.report.settings if self.report else None
         try:
             self.report = self.subscriber.get_object("/v1/settings", SettingReport)
         except (GatewayUnavailableError, InputError) as error:
             self.failure = error
         else:
-            settings.merge_settings(self.cluster, self.report.settings)
+            self.failure = None
+            for setting in settings.merge_settings(self.cluster, self.report.settings):
+                self.discarded.append(setting)
+                if setting.name == SERVERS:
+                    membership.revert_configuration_file(self.cluster, setting)
+                error_console.print(
+                    f"warning: discarded the signed change `{setting.description}`, which "
+                    "conflicts with one from another directory; repeat its command",
+                    soft_wrap=True,
+                )
         self.cluster = membership.update_configuration_file(self.cluster)
+        return self.report is not None and self.report.settings != previous
 
     def publish_settings(self, *, repeats: bool = False) -> SavedChange | None:
-        """Save the directory's settings that were not in force, or all. Return the last change."""
-        local, change = settings.read_settings(self.cluster), None
-        in_force = self.report.settings if self.report and not repeats else []
-        for setting in (local[name] for name in RECIPIENTS if name in local):
-            if setting in in_force:
-                continue
-            try:
-                response = self.subscriber.open_response(
-                    "POST",
-                    "/v1/settings",
-                    content=msgspec.json.encode(setting),
-                    # A version is saved once. Generating an id would need a current log.
-                    headers={CHANGE_ID_HEADER: f"0-{setting.name}-{setting.version}"},
-                    timeout_s=CHANGE_TIMEOUT_S,
-                    stream=False,
-                )
-            except (GatewayUnavailableError, InputError) as error:
-                raise InputError(
-                    f"`{setting.description}` is signed, but may not be in force everywhere: "
-                    f"{error}. Run `spectrum-watch publish {self.cluster.directory}`"
-                ) from None
-            change = msgspec.json.decode(response.content, type=SavedChange)
+        """Save the directory's settings that are not in force, or all. Return the last change.
+
+        If another directory's change comes first, a merged version is signed and saved instead.
+        """
+        change, discarded_count = None, len(self.discarded)
+        pending = self._list_unpublished([] if repeats else self.list_in_force())
+        for _ in range(MAX_ATTEMPT_COUNT):
+            saved, failed = [], {}
+            for setting in pending:  # One that fails must not hold back a revocation.
+                try:
+                    change = self._save_setting(setting)
+                    saved.append(setting)
+                except (GatewayUnavailableError, InputError) as error:
+                    failed[setting] = error
+                if failed and self.report:
+                    break
+            is_unavailable = any(isinstance(e, GatewayUnavailableError) for e in failed.values())
+            has_news = bool(pending) and not is_unavailable and self.fetch_settings()
+            if failed and not has_news:
+                raise self._create_error(*failed.popitem())
+            unsaved_names = {setting.name for setting in pending if setting not in saved}
+            in_force = [item for item in self.list_in_force() if item.name not in unsaved_names]
+            if not (pending := self._list_unpublished([*in_force, *saved])):
+                break
+        else:
+            raise self._create_error(pending[-1], "other directories keep changing the settings")
+        self.require_no_discard(discarded_count)
         return change
+
+    def require_no_discard(self, start_index: int = 0) -> None:
+        if descriptions := [item.description for item in self.discarded[start_index:]]:
+            raise InputError(f"`{'`, `'.join(descriptions)}` is not in force; repeat the command")
 
     def change_setting(self, name: str, value: object, description: str) -> SavedChange:
         settings.sign_settings(self.cluster, {name: value}, description)
         change = self.publish_settings()
         assert change is not None
         return change
+
+    def list_in_force(self) -> list[SignedSetting]:
+        return self.report.settings if self.report else []
+
+    def _list_unpublished(self, published: Collection[SignedSetting]) -> list[SignedSetting]:
+        return [item for item in settings.read_setting_set(self.cluster) if item not in published]
+
+    def _save_setting(self, setting: SignedSetting) -> SavedChange:
+        response = self.subscriber.open_response(
+            "POST",
+            "/v1/settings",
+            content=msgspec.json.encode(setting),
+            # A version is saved once. Generating an id would need a current log.
+            headers={CHANGE_ID_HEADER: f"0-{setting.name}-{setting.version}"},
+            timeout_s=CHANGE_TIMEOUT_S,
+            stream=False,
+        )
+        return msgspec.json.decode(response.content, type=SavedChange)
+
+    def _create_error(self, setting: SignedSetting, cause: object) -> UnpublishedError:
+        return UnpublishedError(
+            f"`{setting.description}` is signed, but may not be in force everywhere: "
+            f"{cause}. Run `spectrum-watch publish {self.cluster.directory}`"
+        )
 
 
 def load_original(directory: Path | None) -> Cluster:
@@ -118,4 +170,5 @@ def publish_settings(directory: ClusterArgument, token: TokenOption = None) -> N
     """Put in force the revocations and other settings that were signed during an outage."""
     with open_publisher(Cluster.load(directory), token) as publisher:
         change = publisher.publish_settings(repeats=True)
+        publisher.require_no_discard()
     console.print(f"In force by frame {change.frame}." if change else "No setting is signed.")

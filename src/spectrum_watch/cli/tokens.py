@@ -18,12 +18,13 @@ from spectrum_watch.cli.options import (
     print_json,
 )
 from spectrum_watch.cli.parsing import parse_duration
-from spectrum_watch.cli.settings import load_original, open_publisher
+from spectrum_watch.cli.settings import Publisher, load_original, open_publisher
 from spectrum_watch.cli.tables import print_table
-from spectrum_watch.cluster.settings import read_setting
+from spectrum_watch.cluster.settings import read_setting, sign_settings
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.settings import TOKENS
+from spectrum_watch.protocol.setting_set import SettingSet, is_within_limit
+from spectrum_watch.protocol.settings import MAX_VALUE_BYTES, TOKENS
 from spectrum_watch.tokens import MAX_NAME_LENGTH, hash_token
 
 MAX_LIFETIME_DAYS = 3653
@@ -58,6 +59,7 @@ def create_token(
         if any(entry.name == name for entry in _list_valid_entries(cluster, table).values()):
             raise InputError(f"a token named {name!r} exists; revoke it, or choose another name")
         entry = TokenEntry(name, role, int(time.time() + lifetime_s))
+        _check_capacity(table | {hash_token(secret): entry})
         description = f"create {role} token {name}, until {_format_expiry(entry)}"
         change = publisher.change_setting(TOKENS, table | {hash_token(secret): entry}, description)
     error_console.print(f"Saved at frame {change.frame}: {description}", soft_wrap=True)
@@ -72,10 +74,13 @@ def revoke_token(
     cluster = load_original(cluster_directory)
     with open_publisher(cluster, token) as publisher:
         table = _read_table(cluster)
-        valid = _list_valid_entries(cluster, table)
+        # An earlier attempt may have signed the revocation, and failed to save it.
+        in_force = _list_valid_entries(cluster, _get_table_in_force(publisher))
+        valid = in_force | _list_valid_entries(cluster, table)
         if not (digests := [digest for digest, entry in valid.items() if entry.name == name]):
             raise InputError(f"no valid token is named {name!r}; see `spectrum-watch token list`")
-        if all(digest in digests for digest, entry in valid.items() if entry.role == "admin"):
+        remaining = _list_valid_entries(cluster, table).items()
+        if all(digest in digests for digest, entry in remaining if entry.role == "admin"):
             raise InputError(f"{name!r} is the last admin token; create another first")
         table |= {digest: replace(valid[digest], is_revoked=True) for digest in digests}
         change = publisher.change_setting(TOKENS, table, f"revoke token {name}")
@@ -91,7 +96,9 @@ def import_tokens(cluster_directory: ClusterOption = None, token: TokenOption = 
     with open_publisher(cluster, token) as publisher:
         table = _read_table(cluster)
         if count := len(merged := read_file_entries(cluster) | table) - len(table):
-            publisher.change_setting(TOKENS, merged, f"import {count} tokens from the token files")
+            _check_capacity(merged)
+            sign_settings(cluster, {TOKENS: merged}, f"import {count} tokens from the token files")
+        publisher.publish_settings()
     console.print(
         f"Imported {count}. Delete tokens/read and tokens/admin on the gateways' machines. "
         "From now on only `token revoke` ends these tokens."
@@ -104,8 +111,8 @@ def list_tokens(
 ) -> None:
     """List the valid tokens, with those in this directory's token files."""
     cluster = load_original(cluster_directory)
-    with open_publisher(cluster, token):
-        table = _read_table(cluster)
+    with open_publisher(cluster, token) as publisher:
+        table = _get_table_in_force(publisher)
     rows = [
         (entry.name, entry.role, _format_expiry(entry), "hashed" if digest in table else "file")
         for digest, entry in _list_valid_entries(cluster, table).items()
@@ -121,13 +128,26 @@ def list_tokens(
 
 
 def _read_table(cluster: Cluster) -> TokenTable:
-    """Omit the expired entries, unless they must override a line in the token files."""
+    """Omit the expired entries, unless they are revoked or override a line in the token files."""
     table, in_files = read_setting(cluster, TOKENS, TokenTable) or {}, read_file_entries(cluster)
     return {
         digest: entry
         for digest, entry in table.items()
-        if not entry.is_expired(time.time()) or digest in in_files
+        if entry.is_revoked or entry.is_valid(time.time()) or digest in in_files
     }
+
+
+def _get_table_in_force(publisher: Publisher) -> TokenTable:
+    return SettingSet(publisher.list_in_force()).get_value(TOKENS, TokenTable) or {}
+
+
+def _check_capacity(table: TokenTable) -> None:
+    """Revoked tokens do not count, since earlier versions can keep them."""
+    valid = {digest: entry for digest, entry in table.items() if entry.is_valid(time.time())}
+    if not is_within_limit(valid):
+        raise InputError(
+            f"{len(valid)} valid tokens exceed the limit of {MAX_VALUE_BYTES} bytes; revoke some"
+        )
 
 
 def _list_valid_entries(cluster: Cluster, table: TokenTable) -> TokenTable:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from spectrum_watch.cluster import certificates, settings
@@ -20,7 +21,7 @@ from spectrum_watch.configuration import (
 from spectrum_watch.durability import write_file
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.servers import LISTENING_ROLES, ServerLists
-from spectrum_watch.protocol.settings import SERVERS
+from spectrum_watch.protocol.settings import SERVERS, SignedSetting
 
 
 def load_current_cluster(cluster: Cluster) -> Cluster:
@@ -37,6 +38,23 @@ def update_configuration_file(cluster: Cluster) -> Cluster:
     if current.configuration != Cluster.load(cluster.directory).configuration:
         write_file(cluster.directory / "cluster.toml", _format_file(cluster, current.configuration))
     return current
+
+
+def revert_configuration_file(cluster: Cluster, discarded: SignedSetting) -> None:
+    """Take out of `cluster.toml` whatever `discarded` has and the signed lists lack."""
+    configuration = Cluster.load(cluster.directory).configuration
+    old, lists = (
+        discarded.decode_value(ServerLists),
+        settings.read_setting(cluster, SERVERS, ServerLists),
+    )
+    assert lists is not None
+    values: dict[str, Any] = {"solvers": lists.solvers or UNSET}
+    for role, signed in lists.endpoints.items():
+        rows = zip(configuration.get_endpoints(role), old.endpoints[role], signed, strict=False)
+        kept = [new if own == previous else own for own, previous, new in rows]
+        values[f"{role}s"] = (*kept, *signed[len(kept) :])
+    reverted = replace(configuration, removed_servers=lists.removed_servers or UNSET, **values)
+    write_file(cluster.directory / "cluster.toml", _format_file(cluster, reverted))
 
 
 def add_server(cluster: Cluster, role: Role, host: str, port: int | None) -> NodeId:
@@ -117,6 +135,8 @@ def _format_file(cluster: Cluster, configuration: Configuration) -> bytes:
     for key in ("solvers_per_coordinator", "initial_aggregator_count", "removed_servers"):
         if key in values:
             document[key] = values[key]
+        elif key in document:
+            del document[key]
     for key in (f"{role}s" for role in (*LISTENING_ROLES, Role.SOLVER)):
         for index, entry in enumerate(values.get(key, ())):
             if key not in document:
@@ -125,4 +145,6 @@ def _format_file(cluster: Cluster, configuration: Configuration) -> bytes:
                 document[key].append(entry)
             elif document[key][index] != entry:
                 document[key][index].update(entry)
+        while len(document.get(key, ())) > len(values.get(key, ())):
+            document[key].pop()
     return str(document.as_string()).encode()

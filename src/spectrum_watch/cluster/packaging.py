@@ -8,7 +8,7 @@ from pathlib import Path
 
 from spectrum_watch.api import TokenTable
 from spectrum_watch.cluster.certificates import check_holder_count
-from spectrum_watch.cluster.settings import read_setting, read_settings
+from spectrum_watch.cluster.settings import read_setting, read_setting_set
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.durability import write_file
 from spectrum_watch.errors import InputError
@@ -55,7 +55,7 @@ def _list_paths(cluster: Cluster, nodes: Sequence[NodeId]) -> list[Path]:
 def _create_files(cluster: Cluster, nodes: Sequence[NodeId]) -> dict[str, bytes]:
     """Return the nodes' signed settings, and the token files without the tokens that those list."""
     roles, files = {node.role for node in nodes}, {}
-    settings = [item for name, item in read_settings(cluster).items() if roles & RECIPIENTS[name]]
+    settings = [item for item in read_setting_set(cluster) if roles & RECIPIENTS[item.name]]
     if settings:
         files[FILE_NAME] = encode_setting_file(settings)
     hashed = read_setting(cluster, TOKENS, TokenTable) or {}

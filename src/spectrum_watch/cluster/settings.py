@@ -1,6 +1,8 @@
 """The signed settings in the administrator's cluster directory. Callers hold its lock."""
 
+import time
 from collections.abc import Iterable, Mapping
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -9,99 +11,175 @@ from spectrum_watch.cluster.authority import load_setting_key
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.durability import write_file
 from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.servers import ServerLists
+from spectrum_watch.protocol.setting_set import SettingSet, is_within_limit
 from spectrum_watch.protocol.settings import (
     FILE_NAME,
     MAX_VALUE_BYTES,
+    RECIPIENTS,
+    SERVERS,
+    TOKENS,
     TRUST,
     SignedSetting,
+    TokenTable,
     Trust,
     Value,
 )
 from spectrum_watch.signatures import sign_text
 from spectrum_watch.transport.settings import (
     encode_setting_file,
+    is_authentic,
     read_setting_file,
-    verify_setting,
 )
 
 MAX_DESCRIPTION_LENGTH = 1000
 
 
+def read_setting_set(cluster: Cluster) -> SettingSet:
+    return SettingSet(read_setting_file(cluster.directory / FILE_NAME), time.time())
+
+
 def read_settings(cluster: Cluster) -> dict[str, SignedSetting]:
-    return read_setting_file(cluster.directory / FILE_NAME)
+    """Return each setting's highest version."""
+    return read_setting_set(cluster).latest
 
 
 def read_setting(cluster: Cluster, name: str, value_type: type[Value]) -> Value | None:
-    setting = read_settings(cluster).get(name)
-    return setting.decode_value(value_type) if setting else None
+    return read_setting_set(cluster).get_value(name, value_type)
 
 
 def read_trust(cluster: Cluster) -> Trust:
-    return read_setting(cluster, TRUST, Trust) or Trust()
+    return read_setting_set(cluster).get_trust()
 
 
 def sign_settings(
     cluster: Cluster, values: Mapping[str, object], description: str
 ) -> list[SignedSetting]:
     """Store and return the next version of each setting in `values`, all or none."""
-    settings, signed = read_settings(cluster), []
-    trust = values.get(TRUST)
-    key = load_setting_key(cluster, trust if isinstance(trust, Trust) else read_trust(cluster))
+    settings, trust = read_setting_set(cluster), values.get(TRUST)
+    trust = trust if isinstance(trust, Trust) else settings.get_trust()
+    signed = []
     for name, value in values.items():
-        if len(data := msgspec.json.encode(value)) > MAX_VALUE_BYTES:
-            raise InputError(f"the setting {name} has {len(data)} bytes, limit {MAX_VALUE_BYTES}")
-        version = settings[name].version + 1 if name in settings else 1
-        setting = SignedSetting(name, version, data.decode(), description[:MAX_DESCRIPTION_LENGTH])
-        signature = sign_text(key, setting.format_statement(cluster.configuration.cluster_id))
-        settings[name] = replace(setting, signature=signature)
-        signed.append(settings[name])
-    _write_settings(cluster, settings.values())
+        value, version = _limit_size(settings, name, value), settings.get_version(name) + 1
+        signed.append(_sign_value(cluster, trust, name, version, value, description))
+    _write_settings(cluster, [*settings, *signed])
     return signed
 
 
 def sign_all_settings(cluster: Cluster, authorities: tuple[bytes, ...], description: str) -> None:
     """Trust only `authorities`, and sign every setting again, as the previous signer is retired."""
-    values: dict[str, object] = {
-        name: msgspec.Raw(setting.value.encode())
-        for name, setting in read_settings(cluster).items()
-    }
-    values[TRUST] = replace(read_trust(cluster), authorities=authorities)
-    sign_settings(cluster, values, description)
+    settings, signed = read_setting_set(cluster), []
+    trust = replace(settings.get_trust(), authorities=authorities)
+    for name in RECIPIENTS:
+        values = _list_values(settings, name) or [trust] * (name == TRUST)
+        for version, value in enumerate(values, settings.get_version(name) + 1):
+            value = replace(value, authorities=authorities) if name == TRUST else value
+            signed.append(_sign_value(cluster, trust, name, version, value, description))
+    _write_settings(cluster, signed)
 
 
-def merge_settings(cluster: Cluster, in_force: Iterable[SignedSetting]) -> None:
-    """Adopt the settings `in_force` that the directory lacks, as after its restore from a backup.
+def merge_settings(cluster: Cluster, reported: Iterable[SignedSetting]) -> list[SignedSetting]:
+    """Adopt the settings in force, and sign a successor with whatever only the directory has.
 
-    No revocation is lost in either direction: where the two differ, a new version has both.
+    No revocation and no token is lost in either direction. Return the directory's versions whose
+    servers or authorities conflict with those in force, and are discarded.
     """
-    for remote in in_force:
-        settings, trust = read_settings(cluster), read_trust(cluster)
-        if (local := settings.get(remote.name)) == remote:
-            continue
-        is_adopted = local is None or remote.version >= local.version
-        try:
-            verify_setting(cluster, remote, trust if is_adopted else Trust())
-        except InputError as error:
-            if is_adopted:
-                raise InputError(f"{error}; is {cluster.directory} the original?") from None
-            continue
-        if is_adopted:
-            _write_settings(cluster, (settings | {remote.name: remote}).values())
-        if remote.name == TRUST:
-            _merge_revocations(cluster, trust if is_adopted else remote.decode_value(Trust))
+    local, in_force, discarded = read_setting_set(cluster), SettingSet(), []
+    for setting in reported:
+        if is_authentic(cluster, setting, Trust()):
+            in_force.add_setting(setting, time.time())
+        elif setting.version >= local.get_version(setting.name):
+            raise InputError(
+                f"no trusted authority of this cluster signed the setting {setting.name}; "
+                f"is {cluster.directory} the original?"
+            )
+    kept = list(in_force)
+    for setting in local:
+        is_conflicting = setting not in in_force and _is_conflicting(setting, in_force)
+        if is_conflicting:
+            discarded.append(setting)
+        if setting.name != SERVERS or not is_conflicting:
+            kept.append(setting)
+    merged = SettingSet(kept, time.time())
+    trust = merged.get_trust()
+    if any(setting.name == TRUST for setting in discarded):
+        trust = replace(trust, authorities=in_force.get_trust().authorities)
+    signed = []
+    for name in merged.latest:
+        unpublished = [item for item in merged if item.name == name and item not in in_force]
+        if _is_outdated(cluster, name, merged, in_force, trust):
+            sources = [item for item in unpublished if item not in discarded]
+            description = "; ".join(item.description for item in sources) or f"merge {name}"
+            for version, value in enumerate(
+                _list_values(merged, name), merged.get_version(name) + 1
+            ):
+                value = replace(value, authorities=trust.authorities) if name == TRUST else value
+                signed.append(_sign_value(cluster, trust, name, version, value, description))
+    if signed or list(merged) != list(local):
+        _write_settings(cluster, [*merged, *signed])
+    return discarded
 
 
-def _merge_revocations(cluster: Cluster, other: Trust) -> None:
-    trust = read_trust(cluster)
-    missing = {
-        name: time
-        for name, time in other.revoked_before.items()
-        if time > trust.revoked_before.get(name, 0)
-    }
-    if missing:
-        trust = replace(trust, revoked_before=trust.revoked_before | missing)
-        sign_settings(cluster, {TRUST: trust}, f"revoke certificates of {', '.join(missing)}")
+def _is_conflicting(setting: SignedSetting, in_force: SettingSet) -> bool:
+    """Return whether `setting` and `in_force` have each changed what cannot be merged."""
+    version = in_force.get_version(setting.name)
+    if setting.name == SERVERS and (current := in_force.get_value(SERVERS, ServerLists)):
+        lists = setting.decode_value(ServerLists)
+        if setting.version == version:
+            return lists != current
+        return not (lists.is_based_on(current) or current.is_based_on(lists))
+    if setting.name == TRUST and setting.version >= version:
+        own, other = setting.decode_value(Trust).authorities, in_force.get_trust().authorities
+        return len(own) == len(other) > 1 and own[0] == other[0] and own != other
+    return False
+
+
+def _is_outdated(
+    cluster: Cluster, name: str, merged: SettingSet, in_force: SettingSet, trust: Trust
+) -> bool:
+    """Return whether the log would refuse a version of `name`, or a node could miss a part."""
+    versions, unix_time = [item for item in merged if item.name == name], time.time()
+    if len(versions) > 1 and is_within_limit(merged.get_value(name, object)):
+        return True
+    if name == TRUST and trust != merged.get_trust():
+        return True
+    return any(
+        not is_authentic(cluster, item, trust)
+        or not (item in in_force or in_force.is_successor(item, unix_time))
+        for item in versions
+    )
+
+
+def _list_values(settings: SettingSet, name: str) -> list[Any]:
+    """Return the merged value of `name`, or each version's if one version cannot hold that."""
+    if (value := settings.get_value(name, object)) is not None and is_within_limit(value):
+        return [value]
+    return settings.list_values(name)
+
+
+def _limit_size(settings: SettingSet, name: str, value: Any) -> object:
+    """Return `value`, or else a part with its changes. Nodes then keep the earlier versions too."""
+    candidates = [value]
+    if name == TOKENS and (table := settings.get_value(TOKENS, TokenTable)):
+        changes = dict(value.items() - table.items())
+        candidates += [settings.list_values(name)[-1] | changes, changes]
+    elif name == TRUST and name in settings.latest:
+        times = dict(value.revoked_before.items() - settings.get_trust().revoked_before.items())
+        parts = settings.list_values(name)[-1].revoked_before | times, times
+        candidates += [replace(value, revoked_before=part) for part in parts]
+    return next(filter(is_within_limit, candidates), value)
+
+
+def _sign_value(
+    cluster: Cluster, trust: Trust, name: str, version: int, value: object, description: str
+) -> SignedSetting:
+    if len(data := msgspec.json.encode(value)) > MAX_VALUE_BYTES:
+        raise InputError(f"the setting {name} has {len(data)} bytes, limit {MAX_VALUE_BYTES}")
+    setting = SignedSetting(name, version, data.decode(), description[:MAX_DESCRIPTION_LENGTH])
+    statement = setting.format_statement(cluster.configuration.cluster_id)
+    return replace(setting, signature=sign_text(load_setting_key(cluster, trust), statement))
 
 
 def _write_settings(cluster: Cluster, settings: Iterable[SignedSetting]) -> None:
-    write_file(cluster.directory / FILE_NAME, encode_setting_file(settings), private=True)
+    content = encode_setting_file(SettingSet(settings, time.time()))
+    write_file(cluster.directory / FILE_NAME, content, private=True)

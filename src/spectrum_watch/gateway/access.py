@@ -10,6 +10,7 @@ from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from spectrum_watch.api import CLUSTER_ID_HEADER, TOKEN_ROLES, TokenRole
 from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError
+from spectrum_watch.gateway.connection import is_disconnected
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.tokens import find_token_defect, hash_token
 
@@ -20,6 +21,10 @@ _REQUIREMENTS = {
     "admin": "an admin",
 }
 _PROXY_HEADERS = ("forwarded", "x-forwarded-for", "x-real-ip", "via")
+_DIAGNOSTIC_PATHS = ("/v1/status", "/v1/fleet", "/metrics")
+"""A gateway that has lost the holders still reports that, by the tokens that it last knew."""
+_SIGNED_REQUEST = ("POST", "/v1/settings")
+"""Its signature authorizes it. It must work while the log has stopped, and may revoke its token."""
 
 Credentials = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
 
@@ -40,8 +45,7 @@ def _check_cluster_id(request: Request, gateway: Gateway) -> None:
 
 async def require_read(request: Request, gateway: CurrentGateway, credentials: Credentials) -> None:
     if not _is_local(request, gateway):
-        token = _require_role(request, gateway, credentials, "read")
-        gateway.token_watcher.tokens[request.state.stream] = hash_token(token)
+        await _require_role(request, gateway, credentials, "read")
         return
     _check_cluster_id(request, gateway)
     entry = gateway.tokens.find_entry(credentials.credentials) if credentials else None
@@ -51,13 +55,13 @@ async def require_read(request: Request, gateway: CurrentGateway, credentials: C
 async def require_officer(
     request: Request, gateway: CurrentGateway, credentials: Credentials
 ) -> None:
-    _require_role(request, gateway, credentials, "officer")
+    await _require_role(request, gateway, credentials, "officer")
 
 
 async def require_admin(
     request: Request, gateway: CurrentGateway, credentials: Credentials
 ) -> None:
-    _require_role(request, gateway, credentials, "admin")
+    await _require_role(request, gateway, credentials, "admin")
 
 
 async def get_token_name(request: Request) -> str:
@@ -69,7 +73,45 @@ TokenName = Annotated[str, Depends(get_token_name)]
 """Who sent the request. It grants nothing: the router's own dependency has checked access."""
 
 
-def _require_role(
+def is_request_ended(request: Request) -> bool:
+    """Return whether the client has disconnected, or its token has stopped granting the request."""
+    return is_disconnected(request.state.stream) or not has_valid_token(request)
+
+
+def has_valid_token(request: Request) -> bool:
+    try:
+        check_token_again(request)
+    except HTTPException:
+        return False
+    return True
+
+
+def check_token_again(request: Request) -> None:
+    """Raise unless the token that authorized the request's head would still do so."""
+    _check_token(request, request.app.state.gateway, *request.state.authorization)
+
+
+async def _require_role(
+    request: Request, gateway: Gateway, credentials: Credentials, role: TokenRole
+) -> None:
+    """Raise unless the token is known to be valid, and has `role` or a higher one."""
+    is_signed = (request.method, request.scope["path"]) == _SIGNED_REQUEST
+    if credentials and not find_token_defect(credentials.credentials):
+        _check_cluster_id(request, gateway)
+        freshness = gateway.setting_freshness
+        if not await freshness.wait_until_current():
+            entry = gateway.tokens.find_entry(credentials.credentials)
+            is_diagnostic = request.scope["path"] in _DIAGNOSTIC_PATHS
+            is_exempt = is_signed or (is_diagnostic and freshness.has_reached_majority)
+            if entry is None or (entry.is_valid(time.time()) and not is_exempt):
+                raise freshness.create_error()
+    token = _check_token(request, gateway, credentials, role)
+    request.state.authorization = credentials, role
+    if not is_signed:
+        gateway.token_watcher.tokens[request.state.stream] = hash_token(token)
+
+
+def _check_token(
     request: Request, gateway: Gateway, credentials: Credentials, role: TokenRole
 ) -> str:
     """Return the request's token if it is valid, and has `role` or a higher one."""

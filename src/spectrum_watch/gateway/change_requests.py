@@ -10,12 +10,12 @@ import zstandard
 from spectrum_watch.gateway.history.changes import decode_attachment
 from spectrum_watch.protocol.records import MapRecord
 
-ABANDONED_REASON = "the client closed its connection before the change was confirmed"
+ABANDONED_REASON = "the client's connection or token ended before the change was confirmed"
 
 
 class ChangeRequest(NamedTuple):
     is_abandoned: Callable[[], bool]
-    """Returns whether the client has closed its connection."""
+    """Returns whether the client has closed its connection, or may no longer make the change."""
     id: bytes = b""
     """The attachment's id, if the client can repeat the request with the same one."""
     from_frame: int = 0

@@ -15,6 +15,7 @@ from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.receiver_list import ReceiverList
 from spectrum_watch.gateway.retention import RetentionKeeper
 from spectrum_watch.gateway.revocation import TokenWatcher
+from spectrum_watch.gateway.setting_freshness import SettingFreshness
 from spectrum_watch.gateway.sites import SiteRegistry
 from spectrum_watch.gateway.stream import MapFeed
 from spectrum_watch.gateway.tasks import start_detached
@@ -50,7 +51,8 @@ class Gateway:
         self.receiver_list: ReceiverList = ReceiverList(cluster, self.metrics_pool)
         self.sites = SiteRegistry(self.log, self.index, self.receiver_list)
         self.tokens = TokenRegistry(cluster, self.log.settings)
-        self.token_watcher = TokenWatcher(self.tokens)
+        self.setting_freshness = SettingFreshness(self.log)
+        self.token_watcher = TokenWatcher(self.tokens, self.setting_freshness)
 
     def start(self) -> None:
         self.receiver_list.load_initial_receivers()

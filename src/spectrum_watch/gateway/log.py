@@ -13,13 +13,13 @@ from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
 from spectrum_watch.gateway.errors import RefusedChangeError, TruncatedError, UnavailableError
 from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S, Follower, Result
+from spectrum_watch.gateway.log_server import LogServer
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.redactions import RedactionSignature
 from spectrum_watch.protocol.settings import SignedSetting
 from spectrum_watch.replication.archive import ArchiveError, open_archive
-from spectrum_watch.transport.server import Server
 
 LATENCY_SAMPLE_COUNT = 1000
 LATENCY_WINDOW_MS = 10_000
@@ -57,7 +57,7 @@ class MapLog:
         """Called at the same moments, before any task runs."""
         frame_count = LATENCY_WINDOW_MS // configuration.band.frame_period_ms
         self.latencies_ms: deque[float] = deque(maxlen=min(frame_count, LATENCY_SAMPLE_COUNT))
-        self._server = Server(cluster, node, self.follower, dial=(Role.HOLDER, Role.COORDINATOR))
+        self._server = LogServer(cluster, node, self.follower)
         self.settings, self.rotation = self._server.settings, self._server.rotation
         self._futures: dict[int, asyncio.Future[Result]] = {}
         self._timer: asyncio.TimerHandle | None = None

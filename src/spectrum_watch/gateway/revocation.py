@@ -1,23 +1,26 @@
-"""Ends the streams and downloads of a token that has been revoked or has expired."""
+"""Ends the streams, downloads and uploads of a token that has been revoked or has expired."""
 
 import asyncio
+import time
 from weakref import WeakKeyDictionary
 
 from spectrum_watch.gateway.connection import Stream
 from spectrum_watch.gateway.credentials import TokenRegistry
+from spectrum_watch.gateway.setting_freshness import SettingFreshness
 
 CHECK_INTERVAL_S = 0.25
 
 
 class TokenWatcher:
-    def __init__(self, registry: TokenRegistry) -> None:
+    def __init__(self, registry: TokenRegistry, freshness: SettingFreshness) -> None:
         self.tokens: WeakKeyDictionary[Stream, str] = WeakKeyDictionary()
         """The hash of the token that authorized each response."""
-        self._registry = registry
+        self._registry, self._freshness = registry, freshness
 
     async def watch_forever(self) -> None:
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
+            self._freshness.update_state(time.monotonic())
             if self.tokens:
                 self._abort_revoked()
 

@@ -42,6 +42,38 @@ class ServerLists(Struct, frozen=True, kw_only=True):
             removed_servers=configuration.removed_servers or (),
         )
 
+    def is_based_on(self, older: Self) -> bool:
+        """Return whether these lists have every addition, move and removal that `older` has."""
+        return self.merge_older(older) == self and all(
+            endpoint == self.endpoints[role][number]
+            or endpoint in self.former_endpoints.get(str(NodeId(role, number)), ())
+            for role, endpoints in older.endpoints.items()
+            for number, endpoint in enumerate(endpoints)
+        )
+
+    def merge_older(self, older: Self) -> Self:
+        """Return these lists with the changes that only `older` has. These win a conflict."""
+        former = dict(self.former_endpoints)
+        for name, endpoints in older.former_endpoints.items():
+            former[name] = tuple(dict.fromkeys((*former.get(name, ()), *endpoints)))
+        merged = dict(self.endpoints)
+        for role, endpoints in older.endpoints.items():
+            own = [*merged.get(role, ()), *endpoints[len(merged.get(role, ())) :]]
+            for number, endpoint in enumerate(endpoints):
+                name = str(NodeId(role, number))
+                has_moved = own[number] in older.former_endpoints.get(name, ())
+                if has_moved and endpoint not in self.former_endpoints.get(name, ()):
+                    own[number] = endpoint
+            merged[role] = tuple(own)
+        return replace(
+            self,
+            endpoints=merged,
+            former_endpoints=former,
+            solvers=self.solvers + older.solvers[len(self.solvers) :],
+            solvers_per_coordinator=(self if self.solvers else older).solvers_per_coordinator,
+            removed_servers=tuple(dict.fromkeys((*self.removed_servers, *older.removed_servers))),
+        )
+
     def update_configuration(self, configuration: Configuration) -> Configuration:
         """Return `configuration` with the servers that it lacks, and without former endpoints.
 

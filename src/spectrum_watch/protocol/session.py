@@ -1,6 +1,6 @@
 """Who may talk to whom, and the handshake that opens every link. No I/O."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import cache
 from importlib import metadata
 from typing import Annotated, Any
@@ -12,7 +12,8 @@ from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import control, fusion, ingest, reads, replication, solving
 from spectrum_watch.protocol.framing import Message, MessageReader
-from spectrum_watch.protocol.settings import AuthorityReport, SettingUpdate, SignedSetting
+from spectrum_watch.protocol.setting_set import SettingSet
+from spectrum_watch.protocol.settings import AuthorityReport, SettingUpdate
 
 INGEST_PROTOCOL_VERSION = 1
 RECEIVER_PROTOCOL_VERSIONS = range(9, 10)
@@ -22,6 +23,8 @@ SERVER_PROTOCOL_VERSIONS = range(9, 10)
 FIRST_NEGOTIATED_VERSION = 8
 PACKAGE_VERSION = metadata.version("spectrum-watch")
 KIB, MIB = 1 << 10, 1 << 20
+MAX_DIGEST_COUNT = 32
+"""Keeps a `Hello` within its size limit. A peer sends any further version again."""
 
 # (sender, recipient): (message types, size limit). Any other pair of roles is refused.
 _CHANNELS: dict[tuple[Role, Role], tuple[Any, int]] = {
@@ -75,8 +78,10 @@ class Hello(_ReleaseHello, frozen=True, tag=0):
     fixed_keys: dict[str, int | float] = msgspec.field(default_factory=dict)
     """The sender's `Configuration.get_fixed_keys`, and on aggregators' links the holder count."""
     setting_versions: dict[str, int] = msgspec.field(default_factory=dict)
-    """Of the sender's signed settings."""
+    """The highest versions of the sender's signed settings. Only releases up to 1.0.0 read it."""
     newest_version: int = 0
+    setting_digests: tuple[bytes, ...] = ()
+    """Of the versions of signed settings that the sender has."""
 
     def list_versions(self) -> range:
         return range(self.version, max(self.version, self.newest_version) + 1)
@@ -119,7 +124,7 @@ def create_hello(
     node: NodeId,
     instance: int,
     peer_role: Role,
-    settings: Mapping[str, SignedSetting] | None = None,
+    settings: SettingSet | None = None,
 ) -> IngestHello:
     """Return the `Hello` that `node` sends to a peer of `peer_role`."""
     identity = configuration.cluster_id, *node, instance
@@ -129,11 +134,13 @@ def create_hello(
     if Role.AGGREGATOR in (node.role, peer_role):
         # Other holders can elect a second leader, whose records would close the receivers' frames.
         fixed_keys["the number of holders"] = len(configuration.holders)
-    setting_versions = {name: setting.version for name, setting in (settings or {}).items()}
+    settings = settings or SettingSet()
+    setting_versions = {name: setting.version for name, setting in settings.latest.items()}
+    digests = tuple(settings.by_digest)[:MAX_DIGEST_COUNT]
     has_receiver = Role.RECEIVER in (node.role, peer_role)
     versions = RECEIVER_PROTOCOL_VERSIONS if has_receiver else SERVER_PROTOCOL_VERSIONS
     return Hello(
-        versions[0], *identity, PACKAGE_VERSION, fixed_keys, setting_versions, versions[-1]
+        versions[0], *identity, PACKAGE_VERSION, fixed_keys, setting_versions, versions[-1], digests
     )
 
 

@@ -1,21 +1,22 @@
 """Signed settings: named, versioned JSON documents that every node forwards to its peers. No I/O.
 
 A node believes a setting because the authority signed it, never because of who sent it. So no
-node's key can change one, and the highest version wins wherever two nodes meet.
+node's key can change one. `setting_set.py` merges the versions wherever two nodes meet.
 See journal/decisions/operations/signed-settings.md.
 """
 
-from collections.abc import Mapping
-from typing import Annotated, TypeVar
+import hashlib
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
 
-from spectrum_watch.configuration import NodeId, Role
+from spectrum_watch.configuration import Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.framing import Message
 
 MAX_VALUE_BYTES = 128 << 10
+DIGEST_BYTES = 8
 FILE_NAME = "settings.json"
 SERVERS, TRUST, TOKENS = "servers", "trust", "tokens"
 
@@ -46,6 +47,9 @@ class SignedSetting(Struct, frozen=True):
         fields = cluster_id, self.name, self.version, self.description, self.value
         return f"spectrum-watch setting 1 {msgspec.json.encode(fields).decode()}"
 
+    def compute_digest(self) -> bytes:
+        return hashlib.sha256(msgspec.msgpack.encode(self)).digest()[:DIGEST_BYTES]
+
     def decode_value(self, value_type: type[Value]) -> Value:
         try:
             return msgspec.json.decode(self.value, type=value_type)
@@ -54,7 +58,7 @@ class SignedSetting(Struct, frozen=True):
 
 
 class SettingList(Struct, frozen=True):
-    """The content of `FILE_NAME`."""
+    """The content of `FILE_NAME`. A setting's versions are in ascending order."""
 
     settings: list[SignedSetting]
     format_version: Annotated[int, Meta(ge=8, le=8)] = 8
@@ -70,6 +74,29 @@ class Trust(Struct, frozen=True):
     those in each machine's `tls/authority.crt` may."""
 
 
+TokenRole = Literal["read", "officer", "admin"]
+TOKEN_ROLES: tuple[TokenRole, ...] = ("read", "officer", "admin")
+"""Each may do what the earlier ones may."""
+
+
+class TokenEntry(Struct, frozen=True, omit_defaults=True):
+    name: str
+    role: TokenRole
+    expires_at: int | None = None
+    """A Unix time. Only a token from the token files has none."""
+    is_revoked: bool = False
+
+    def is_expired(self, unix_time: float) -> bool:
+        return self.expires_at is not None and unix_time >= self.expires_at
+
+    def is_valid(self, unix_time: float) -> bool:
+        return not self.is_revoked and not self.is_expired(unix_time)
+
+
+TokenTable = dict[str, TokenEntry]
+"""The value of the setting `tokens`: entries by `tokens.hash_token`. They override the files."""
+
+
 class SettingUpdate(Message, frozen=True, tag=4):
     setting: SignedSetting
 
@@ -78,33 +105,3 @@ class AuthorityReport(Message, frozen=True, tag=5):
     """While two authorities are trusted: which nodes are connected under the newer one."""
 
     bitmaps: dict[Role, Annotated[bytes, Meta(max_length=2048)]]
-
-
-class SettingExchange:
-    """Tracks which versions each peer has, so that a setting crosses a link at most once."""
-
-    def __init__(self) -> None:
-        self._peer_versions: dict[NodeId, dict[str, int]] = {}
-
-    def add_peer(self, peer: NodeId, versions: Mapping[str, int]) -> None:
-        self._peer_versions[peer] = dict(versions)
-
-    def remove_peer(self, peer: NodeId) -> None:
-        del self._peer_versions[peer]
-
-    def record_receipt(self, peer: NodeId, setting: SignedSetting) -> None:
-        if setting.name in RECIPIENTS:
-            versions = self._peer_versions[peer]
-            versions[setting.name] = max(setting.version, versions.get(setting.name, 0))
-
-    def take_updates(
-        self, peer: NodeId, settings: Mapping[str, SignedSetting]
-    ) -> list[SettingUpdate]:
-        """Return the `settings` that `peer` lacks and may have, and count them as sent."""
-        versions, updates = self._peer_versions[peer], []
-        for name, roles in RECIPIENTS.items():
-            setting = settings.get(name)
-            if setting and peer.role in roles and setting.version > versions.get(name, 0):
-                versions[name] = setting.version
-                updates.append(SettingUpdate(setting))
-        return updates

@@ -21,7 +21,7 @@ class AggregatorSelection:
     def select_peers(
         self, configuration: Configuration, linked: Collection[NodeId], failing: Collection[NodeId]
     ) -> list[NodeId]:
-        """`failing` are the selected peers that have stayed unreachable longer than a restart."""
+        """`failing` are the selected peers that are refused, or unreachable beyond a restart."""
         if configuration is not self._configuration:
             self._configuration = configuration
             self._ranking = configuration.rank_aggregators(self._receiver_id)

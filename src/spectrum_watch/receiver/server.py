@@ -35,6 +35,8 @@ from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
 
 DISK_POLL_S = 0.025
+IDLE_TIMEOUT_S = 5.0
+"""Aggregators that send no request for this long may be revoked, and unable to say so."""
 MIN_BATCH_BYTES = 4096
 """This much data from the radio is worth a new window."""
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -65,11 +67,22 @@ class _ReceiverServer(Server):
         self._deadline = self._wake_time = 0.0
         self._trimmed_fingerprint: bytes | None = None
         self._selection = AggregatorSelection(node.number)
+        self._started_at = time.monotonic()
         super().__init__(cluster, node, self._receiver, listen=True)
 
     def select_peers(self) -> list[NodeId]:
-        failing = [peer for peer, dialer in self.dialers.items() if dialer.is_failing]
+        failing = [
+            peer for peer, item in self.dialers.items() if item.is_failing or item.is_refused
+        ]
         return self._selection.select_peers(self.configuration, self.peers, failing)
+
+    def list_setting_sources(self, now: float) -> list[NodeId]:
+        sources = super().list_setting_sources(now)
+        age_s = self._receiver.ingest.clock.get_request_age(now - self._receiver.slew_s)
+        if self._receiver.queues and min(age_s, now - self._started_at) > IDLE_TIMEOUT_S:
+            aggregators = self.configuration.rank_aggregators(self._node.number)
+            sources += [node for node in aggregators if node not in self.dialers]
+        return sources
 
     def deliver_data(self, link: Link, data: bytes, now: float) -> bool:
         # After a pause within a step, `now` precedes the arrival of `data`.

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import ssl
 
 from spectrum_watch.configuration import Endpoint, NodeId
 from spectrum_watch.transport.resolver import Address, Resolver
@@ -25,6 +26,8 @@ class Dialer:
         """When the next attempt is due. Infinite while a connection exists."""
         self.is_failing = False
         """Whether every attempt has failed for `FIRST_WARNING_DELAY_S`."""
+        self.is_refused = self.is_unverified = False
+        """Whether the last failure was a refusal by either side, and of an unknown certificate."""
         self._resolver = Resolver(endpoint)
         self._delay_s = MIN_REDIAL_DELAY_S
         self._address: Address | None = None
@@ -51,6 +54,7 @@ class Dialer:
         if self.is_failing:
             logger.info("connected to %s", self.peer)
         self._errors.clear()
+        self.is_refused = self.is_unverified = False
         self._delay_s, self._warning_time, self.is_failing = MIN_REDIAL_DELAY_S, None, False
 
     def record_failure(
@@ -60,6 +64,8 @@ class Dialer:
         if self._address is not None and not was_open:
             self._errors.pop(self._address, None)
             self._errors[self._address] = f"{self._address.socket_address[0]}: {error}"
+        self.is_refused = is_refusal
+        self.is_unverified = isinstance(error, ssl.SSLCertVerificationError)
         if is_refusal:
             self._delay_s = REFUSED_REDIAL_DELAY_S
         self._schedule_attempt(now)

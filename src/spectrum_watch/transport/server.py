@@ -24,17 +24,18 @@ from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.rotation import RotationProgress
 from spectrum_watch.protocol.servers import ServerLists
 from spectrum_watch.protocol.session import FixedKeyError, Goodbye, Hello, PeerRefusedError
+from spectrum_watch.protocol.setting_set import SettingExchange
 from spectrum_watch.protocol.settings import (
     SERVERS,
     TRUST,
     AuthorityReport,
-    SettingExchange,
     SettingUpdate,
     SignedSetting,
 )
 from spectrum_watch.transport import sockets, tls
 from spectrum_watch.transport.dialer import Dialer
 from spectrum_watch.transport.link import Link, TlsLink
+from spectrum_watch.transport.setting_fetcher import SettingFetcher
 from spectrum_watch.transport.settings import SettingStore
 from spectrum_watch.transport.stop_signals import StopSignals
 
@@ -65,7 +66,7 @@ class Server:
         self.peers: dict[NodeId, Link] = {}
         self.settings = SettingStore(cluster, node)
         self.rotation = RotationProgress(node)
-        self._setting_exchange = SettingExchange()
+        self._setting_exchange = SettingExchange(self.settings.in_force)
         self.configuration = configuration = cluster.configuration
         """It has the signed lists of servers, whereas `cluster` has those of the file."""
         self._cluster, self._node, self._dial_targets = cluster, node, tuple(dial)
@@ -77,7 +78,7 @@ class Server:
             configuration,
             node,
             secrets.randbits(63),
-            settings=self.settings.settings,
+            settings=self.settings.in_force,
         )
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
         self._epoll = select.epoll()
@@ -85,12 +86,14 @@ class Server:
         self.maintenance_time = self._maintained_at = self._warned_at = time.monotonic()
         self._warned_at -= WARNING_INTERVAL_S
         self.traffic: Counter[str] = Counter()
-        self._client_context = self._server_context = None
+        self._client_context = self._server_context = create_fetch_context = None
         if configuration.tls:
             paths = cluster.authority_path, cluster.get_certificate_path(node)
             self._client_context = tls.create_context(*paths, server=False)
             self._server_context = tls.create_context(*paths, server=True) if listen else None
+            create_fetch_context = partial(tls.create_unverified_context, *paths)
             self._load_authorities()
+        self._setting_fetcher = SettingFetcher(self._create_hello, create_fetch_context)
         self._load_server_lists()
         self._update_dialers(self.maintenance_time)
         self._listeners: dict[int, socket.socket] = {}
@@ -176,21 +179,28 @@ class Server:
         if self.settings.add_setting(setting):
             logger.info("setting %s has version %d", setting.name, setting.version)
             self.settings.start_write()
+            for peer in [peer for peer in self.peers if peer.role is Role.AGGREGATOR]:
+                self._send_settings(peer, now)  # Even if it is revoked, for its receivers.
             self.handle_setting(setting.name, now)
             for peer in list(self.peers):
                 self._send_settings(peer, now)
 
-    def _receive_setting(self, peer: NodeId, setting: SignedSetting, now: float) -> None:
+    def list_setting_sources(self, now: float) -> list[NodeId]:
+        """Return the servers without a link that may have a setting which no link can bring."""
+        return [peer for peer, dialer in self.dialers.items() if dialer.is_unverified]
+
+    def _receive_setting(self, peer: NodeId | None, setting: SignedSetting, now: float) -> None:
         try:
-            self._setting_exchange.record_receipt(peer, setting)
+            if peer in self.peers:
+                self._setting_exchange.record_receipt(peer, setting)
             self.apply_setting(setting, now)
         except InputError as error:  # The link stays, since this machine's files may be outdated.
             self.machine.counters["refused_settings"] += 1
-            self._log_warning(f"ignored a setting from {peer}: {error}", now)
+            self._log_warning(f"ignored a setting from {peer or 'a server'}: {error}", now)
 
     def _send_settings(self, peer: NodeId, now: float) -> None:
         if link := self.peers.get(peer):
-            updates = self._setting_exchange.take_updates(peer, self.settings.settings)
+            updates = self._setting_exchange.take_updates(peer)
             if updates:
                 self.send_data(link, b"".join(map(encode_message, updates)), now, len(updates))
 
@@ -389,8 +399,8 @@ class Server:
         if link.dialed is None:
             link.write(encode_message(own_hello))
         # Before any other message, so that a node with an empty disk learns who is revoked first.
-        self._setting_exchange.add_peer(peer, hello.setting_versions)
-        for update in self._setting_exchange.take_updates(peer, self.settings.settings):
+        self._setting_exchange.add_peer(peer, hello.setting_digests)
+        for update in self._setting_exchange.take_updates(peer):
             link.write(encode_message(update))
         self.rotation.set_peer(peer, is_rotated)
         if peer in self.dialers:
@@ -470,6 +480,9 @@ class Server:
             if now >= dialer.dial_time:
                 self._dial(dialer, now)
             self.maintenance_time = min(self.maintenance_time, dialer.dial_time)
+        for setting in self._setting_fetcher.take_settings():
+            self._receive_setting(None, setting, now)
+        self._setting_fetcher.start_fetch(self.list_setting_sources(now), self.configuration, now)
         self.settings.start_write()
         for peer, report in self.rotation.take_reports():
             self.send_data(self.peers[peer], encode_message(report), now)

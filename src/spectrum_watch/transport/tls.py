@@ -30,6 +30,13 @@ def create_context(authority_path: Path, certificate_path: Path, *, server: bool
     return context
 
 
+def create_unverified_context(authority_path: Path, certificate_path: Path) -> ssl.SSLContext:
+    """Return a client's context that accepts any server. Only signed data may be read with it."""
+    context = create_context(authority_path, certificate_path, server=False)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context
+
+
 def get_peer_name(connection: ssl.SSLObject) -> str:
     certificate: dict[str, Any] = connection.getpeercert() or {}
     subject = dict(attribute for name in certificate.get("subject", ()) for attribute in name)

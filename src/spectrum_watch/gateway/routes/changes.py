@@ -8,8 +8,8 @@ from typing import Annotated
 from fastapi import Depends, Header, Request
 
 from spectrum_watch.api import CHANGE_ID_HEADER
+from spectrum_watch.gateway.access import is_request_ended
 from spectrum_watch.gateway.change_requests import ChangeRequest
-from spectrum_watch.gateway.connection import is_disconnected
 
 _ID_HEADER = Header(
     alias=CHANGE_ID_HEADER,
@@ -25,7 +25,7 @@ class _ChangeClient:
 
     async def identify_change(self, body: bytes, options: bytes = b"") -> ChangeRequest:
         """`options` encodes the parameters that affect what `body` saves."""
-        is_abandoned = partial(is_disconnected, self._request.state.stream)
+        is_abandoned = partial(is_request_ended, self._request)
         if self._change_id is None:
             return ChangeRequest(is_abandoned)
         digest = hashlib.sha256(f"{self._change_id} {self._request.url.path} ".encode() + options)

@@ -2,18 +2,26 @@
 
 import asyncio
 import hashlib
+import time
 
 import msgspec
 from fastapi import APIRouter, Depends, HTTPException, Request, Response
 
 from spectrum_watch.api import SavedChange, SettingChange, SettingReport
-from spectrum_watch.gateway.access import CurrentGateway, TokenName
+from spectrum_watch.gateway.access import (
+    CurrentGateway,
+    TokenName,
+    check_token_again,
+    has_valid_token,
+)
+from spectrum_watch.gateway.change_requests import ChangeRequest
 from spectrum_watch.gateway.errors import UnavailableError
+from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.routes.parameters import read_json, refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
-from spectrum_watch.protocol.settings import MAX_VALUE_BYTES, SignedSetting
+from spectrum_watch.protocol.settings import MAX_VALUE_BYTES, TOKENS, SignedSetting
 
 WRITE_TIMEOUT_S = 5.0
 MAX_BODY_BYTES = 3 * MAX_VALUE_BYTES
@@ -26,7 +34,7 @@ async def get_settings(gateway: CurrentGateway) -> Response:
     """Return the signed settings in force."""
     log = gateway.log
     nodes = [str(node) for node in log.rotation.list_rotated_nodes()]
-    return JsonResponse(SettingReport(list(log.settings.settings.values()), nodes))
+    return JsonResponse(SettingReport(list(log.settings.in_force), nodes))
 
 
 @router.post(
@@ -37,31 +45,55 @@ async def get_settings(gateway: CurrentGateway) -> Response:
 async def change_setting(gateway: CurrentGateway, request: Request, author: TokenName) -> Response:
     """Save a setting that the authority has signed, and then send it to every node."""
     log, setting = gateway.log, await read_json(request, SignedSetting, MAX_BODY_BYTES)
+    check_token_again(request)
     log.settings.check_setting(setting)
-    current = log.settings.settings.get(setting.name)
-    if current and current.version >= setting.version and current != setting:
-        raise HTTPException(
-            409, f"version {current.version} of {setting.name} is in force; repeat the command"
-        )
-    change_id = hashlib.sha256(msgspec.msgpack.encode(setting)).digest()[:16]
     try:
-        log.require_holder()
-        frame = await log.save_change(encode_attachment(change_id, setting=setting, author=author))
-    except UnavailableError as error:
-        raise UnavailableError(f"sent to this gateway's peers, but not logged: {error}") from None
-    finally:  # The key that it revokes may be the reason why the log has stopped.
+        frame = await _save_setting(log, request, setting, author)
+    except UnavailableError as error:  # The key that it revokes may be why the log has stopped.
         log.apply_setting(setting)
-    await _wait_for_write(log)
+        raise UnavailableError(f"sent to this gateway's peers, but not logged: {error}") from None
+    log.apply_setting(setting)
+    await _wait_for_copies(gateway, setting)
     summary = SettingChange(setting.name, setting.version, setting.description)
-    time = log.configuration.band.format_time(frame)
-    return JsonResponse(SavedChange(frame, time, author=author, setting_change=summary))
+    time_text = log.configuration.band.format_time(frame)
+    return JsonResponse(SavedChange(frame, time_text, author=author, setting_change=summary))
 
 
-async def _wait_for_write(log: MapLog) -> None:
-    """Nodes start from their own files, so one must have a setting before it is confirmed."""
+async def _save_setting(log: MapLog, request: Request, setting: SignedSetting, author: str) -> int:
+    """The follower repeats the checks before each attempt, so they cover the log up to it."""
+    in_force = log.settings.in_force
+
+    def is_refused() -> bool:
+        return setting not in in_force and not (
+            has_valid_token(request) and in_force.is_successor(setting, time.time())
+        )
+
+    log.require_holder()
+    change_id = hashlib.sha256(msgspec.msgpack.encode(setting)).digest()[:16]
+    attachment = encode_attachment(change_id, setting=setting, author=author)
+    try:
+        return await log.save_change(attachment, ChangeRequest(is_refused), is_setting=True)
+    except UnavailableError:
+        if not is_refused():
+            raise
+    check_token_again(request)
+    raise HTTPException(
+        409,
+        f"version {setting.version} of {setting.name} does not build on version "
+        f"{in_force.get_version(setting.name)}, which is in force; repeat the command",
+    )
+
+
+async def _wait_for_copies(gateway: Gateway, setting: SignedSetting) -> None:
+    """Nodes start from their own files, and other gateways learn the tokens from the holders."""
+    log, sent_at = gateway.log, time.monotonic()
     try:
         async with asyncio.timeout(WRITE_TIMEOUT_S):
-            while not log.settings.is_written():
+            while not log.settings.is_written() or (
+                setting.name == TOKENS and not gateway.setting_freshness.has_delivered(sent_at)
+            ):
                 await log.changed.wait()
     except TimeoutError:
+        if log.settings.is_written():
+            raise UnavailableError("the holders have not acknowledged the setting") from None
         raise UnavailableError("this gateway cannot store the setting on its disk") from None
