@@ -79,7 +79,8 @@ class Subscriber:
     """A client of the gateways at `urls`. A request that a gateway refuses raises `InputError`.
 
     `authority_path` is the cluster's CA certificate, for `https` URLs. With `cluster_id`, a
-    gateway of another cluster refuses the reads and changes.
+    gateway of another cluster refuses the reads and changes. `socket_class` becomes the TLS
+    context's `sslsocket_class`, and so can check more of a gateway's certificate.
     """
 
     def __init__(
@@ -90,6 +91,7 @@ class Subscriber:
         authority_path: Path | None = None,
         retry_timeout_s: float = 60.0,
         cluster_id: str | None = None,
+        socket_class: type[ssl.SSLSocket] = ssl.SSLSocket,
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise InputError(f"urls must be a list of http:// or https:// URLs, got {urls!r}")
@@ -105,6 +107,7 @@ class Subscriber:
             context = ssl.create_default_context(cafile=authority_path)
         except OSError as error:
             raise InputError(f"cannot load authority_path {authority_path}: {error}") from None
+        context.sslsocket_class = socket_class
         headers = {"authorization": f"Bearer {token.strip()}"} if token else {}
         if cluster_id is not None:
             headers[CLUSTER_ID_HEADER] = quote(cluster_id)
