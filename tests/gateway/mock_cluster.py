@@ -30,6 +30,7 @@ from spectrum_watch.protocol.control import (
     ProcessCounters,
     RosterAction,
 )
+from spectrum_watch.protocol.cuts import NO_CUT, find_cut
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.reads import (
     EndQuery,
@@ -127,7 +128,7 @@ class MemoryLog:
         self.block_size = block_size
         self.records, self.encoded = [], []
         self.hashes = [compute_genesis_hash(configuration)]
-        self.end_frame = configuration.first_frame
+        self.end_frame, self.cut = configuration.first_frame, NO_CUT
 
     def append(
         self,
@@ -147,6 +148,7 @@ class MemoryLog:
         self.hashes.append(extend_hash(self.hashes[-1], self.encoded[-1]))
         self.end_frame = record.end_frame
         self.records.append(record)
+        self.cut = max(self.cut, find_cut(self.encoded[-1:]))
         return record
 
     def get_segment(self, first_index, end_index, request_id=0):
@@ -213,6 +215,7 @@ class MockPeer(StateMachine):
                 None,
                 {"commits": 7, "completed_scrubs": 1},
                 unix_time=time.time(),
+                cut=self.log.cut,
             )
             if self.role is Role.COORDINATOR:
                 problems, counters = {3: "disk full"}, {"coordinator_elections": 1}

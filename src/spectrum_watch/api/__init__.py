@@ -26,6 +26,7 @@ from spectrum_watch.api.analysis import (
 )
 from spectrum_watch.api.common import (
     CHANGE_ID_HEADER,
+    CHANGE_SUBMITTED_HEADER,
     CLUSTER_ID_HEADER,
     FROM_FRAME_HEADER,
     MAX_LIST_SIZE,

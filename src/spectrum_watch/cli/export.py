@@ -1,9 +1,12 @@
 """The `export` command."""
 
+import hashlib
 import os
 import sys
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import quote
@@ -11,11 +14,11 @@ from urllib.parse import quote
 import httpx
 import typer
 
-from spectrum_watch.api import ExportFormat
+from spectrum_watch.api import ClusterStatus, ExportFormat
 from spectrum_watch.cli import parsing, queries
 from spectrum_watch.cli.options import JsonOption, error_console, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
-from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.durability import sync_path
 from spectrum_watch.errors import InputError
 
@@ -25,6 +28,10 @@ _SUFFIX_FORMATS: dict[str, ExportFormat] = {
     ".jsonl": "jsonl",
     ".sigmf-meta": "sigmf",
 }
+
+
+class _ChangedExportError(ConnectionError):
+    """The next gateway's export does not start with the bytes of the interrupted one."""
 
 
 @inject_subscriber()
@@ -59,17 +66,21 @@ def export_maps(
         if start is not None or end != "now" or export_format not in (None, "evidence"):
             raise InputError("--incident cannot be combined with --from, --to or another --format")
         export_format = "evidence"
-        chunks = _download(subscriber, f"/v1/incidents/{quote(incident, safe='')}/evidence", {})
+        route, interval = f"/v1/incidents/{quote(incident, safe='')}/evidence", {}
     elif start is None:
         raise InputError("give --from, or --incident")
     else:
         export_format = export_format or _infer_format(path)
         interval = parsing.parse_interval(start, end) | {"recovered": recovered}
-        chunks = _download(subscriber, f"/v1/exports/{export_format}", interval)
+        route = f"/v1/exports/{export_format}"
+    download = partial(_download, subscriber, route, interval)
     if str(path) == "-":
-        sys.stdout.buffer.writelines(chunks)
+        sys.stdout.buffer.writelines(download())
         return
-    size = save_file(path, chunks, overwrite)
+    try:
+        size = save_file(path, download(), overwrite)
+    except _ChangedExportError:
+        size = save_file(path, download(), overwrite)
     if as_json:
         print_json({"path": str(path), "format": export_format, "size_bytes": size})
     else:
@@ -84,13 +95,34 @@ def _infer_format(path: Path) -> ExportFormat:
 
 
 def _download(subscriber: Subscriber, path: str, interval: dict[str, object]) -> Iterator[bytes]:
-    with closing(
-        subscriber.open_response("GET", path, interval, timeout_s=QUERY_TIMEOUT_S)
-    ) as body:
-        try:
-            yield from body.iter_bytes()
-        except httpx.TransportError as error:
-            raise ConnectionError(f"the export was interrupted; repeat it: {error}") from None
+    """Yield the response's bytes. After an interruption, continue them from the next gateway."""
+    size, digest, causes = 0, hashlib.sha256(), list[str]()
+    for _ in chain([None], subscriber.rotate_gateways()):
+        response = subscriber.open_response("GET", path, interval, timeout_s=QUERY_TIMEOUT_S)
+        with closing(response):
+            try:
+                for chunk in _skip_prefix(response.iter_bytes(), size, digest.digest()):
+                    size += len(chunk)
+                    digest.update(chunk)
+                    yield chunk
+                return
+            except httpx.TransportError as error:
+                causes.append(f"{response.url.netloc.decode()}: {error}")
+        with suppress(InputError, GatewayUnavailableError):  # An aborted response has no cause.
+            causes += subscriber.get_object("/v1/status", ClusterStatus).problems
+    raise ConnectionError(f"the export was interrupted: {'; '.join(dict.fromkeys(causes))}")
+
+
+def _skip_prefix(chunks: Iterator[bytes], size: int, expected_digest: bytes) -> Iterator[bytes]:
+    digest, remainder = hashlib.sha256(), b""
+    while size and (chunk := next(chunks, b"")):
+        digest.update(chunk[:size])
+        remainder, size = chunk[size:], max(size - len(chunk), 0)
+    if digest.digest() != expected_digest:
+        raise _ChangedExportError(
+            "the export was interrupted, and another gateway's starts differently; repeat it"
+        )
+    return chain([remainder], chunks)
 
 
 def save_file(path: Path, chunks: Iterator[bytes], overwrite: bool) -> int:

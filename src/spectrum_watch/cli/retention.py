@@ -5,6 +5,7 @@ import re
 import sys
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
     from spectrum_watch.replication.archive import Archive
 
 POLL_INTERVAL_S = 0.2
+SNAPSHOT_FAILURE_TIMEOUT_S = 60.0
 NICENESS = 10
 """Archiving keeps a core busy, possibly on a server."""
 _DAYS_PER_UNIT = {"day": 1, "month": 31, "year": 366}
@@ -103,6 +105,9 @@ def set_retention(
 ) -> None:
     """Archive and remove maps once they are this old. Needs an admin token."""
     setting = api.RetentionSetting(parse_retention(duration))
+    if setting.duration_s is not None:  # Only a gateway with an archive accepts it.
+        with suppress(GatewayUnavailableError):
+            any(item.has_archive for item in _iterate_states(subscriber))
     content = send_json(subscriber, "PUT", "/v1/retention", setting)
     _print_retention(subscriber, msgspec.json.decode(content, type=api.Retention), as_json)
 
@@ -199,30 +204,44 @@ def _send_order(subscriber: Subscriber, archive: "Archive", frames: range) -> No
     send_json(subscriber, "POST", "/v1/truncation", order)
 
 
+def _iterate_states(subscriber: Subscriber) -> Iterator[api.Retention]:
+    return subscriber.iterate_answers("/v1/retention", api.Retention)
+
+
 def _wait_for_snapshot(subscriber: Subscriber, frame: int) -> bool:
     """Return whether the cut at `frame` awaits a verification, or else is saved.
 
-    The order is saved, so a failure is only reported.
+    The next request goes to the gateway that awaits it. Fails once every gateway has had a problem
+    for `SNAPSHOT_FAILURE_TIMEOUT_S`.
     """
-    reported_problem = None
+    reported_problems, deadline = set[str](), time.monotonic() + SNAPSHOT_FAILURE_TIMEOUT_S
     while True:
+        problems: set[str | None] = set()
         try:
-            state = subscriber.get_object("/v1/retention", api.Retention)
-            if state.oldest_frame >= frame:
-                return False
-            if state.awaits_verification and state.ordered_frame == frame:
-                return True
-            if state.awaits_verification and not state.has_archive:
-                raise InputError(
-                    f"the removal of more maps is ordered already; complete it with "
-                    f"--before-frame {state.ordered_frame}"
-                )
-            problem = state.problem
+            for state in _iterate_states(subscriber):
+                if state.oldest_frame >= frame:
+                    return False
+                if state.awaits_verification and state.ordered_frame == frame:
+                    return True
+                if state.awaits_verification and not state.has_archive:
+                    raise InputError(
+                        f"the removal of more maps is ordered already; complete it with "
+                        f"--before-frame {state.ordered_frame}"
+                    )
+                problems.add(state.problem)
         except GatewayUnavailableError as error:
-            problem = str(error)
-        if problem and problem != reported_problem:
-            print(f"retrying: {problem}", file=sys.stderr)
-        reported_problem = problem
+            problems.add(str(error))
+        causes = sorted(filter(None, problems))
+        if None in problems:
+            deadline = time.monotonic() + SNAPSHOT_FAILURE_TIMEOUT_S
+        elif time.monotonic() >= deadline:
+            raise GatewayUnavailableError(
+                f"no gateway can make the snapshot: {'; '.join(causes)}. The order stays saved, so "
+                "repeat this command afterwards"
+            )
+        for cause in set(causes) - reported_problems:
+            print(f"retrying: {cause}", file=sys.stderr)
+        reported_problems.update(causes)
         time.sleep(POLL_INTERVAL_S)
 
 

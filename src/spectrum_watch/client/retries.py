@@ -3,6 +3,7 @@
 import math
 import random
 from collections.abc import Iterable
+from http import HTTPStatus
 
 from spectrum_watch.client.errors import (
     AttemptError,
@@ -28,7 +29,7 @@ class RetrySchedule:
         """`response_deadline` is until when the caller would await a slow response."""
         self._urls, self._deadline, self._max_delay_s = set(urls), deadline, max_delay_s
         self._response_deadline = response_deadline
-        self._errors: dict[str, AttemptError] = {}
+        self._errors: dict[str, AttemptError | RequestRefusedError] = {}
         self._delays_s: dict[str, float] = {}
         self._retry_times: dict[str, float] = {}
 
@@ -42,24 +43,29 @@ class RetrySchedule:
     def get_retry_time(self, url: str) -> float:
         return self._retry_times.get(url, -math.inf)
 
-    def add_failure(self, url: str, error: AttemptError, started_at: float) -> None:
+    def add_failure(
+        self, url: str, error: AttemptError | RequestRefusedError, started_at: float
+    ) -> None:
         delay_s = self._delays_s.get(url, MIN_RETRY_DELAY_S)
         self._errors[url], self._delays_s[url] = error, min(2 * delay_s, self._max_delay_s)
         self._retry_times[url] = started_at + delay_s * random.SystemRandom().uniform(0.5, 1)
 
-    def raise_if_final(self, now: float) -> None:
+    def raise_if_final(self, now: float, note: str = "") -> None:
         """Raise if every gateway has failed, and either the time is up or a retry cannot help."""
         if self._errors.keys() != self._urls:
             return
-        message = "; ".join(map(str, self._errors.values()))
+        message = "; ".join(map(str, self._errors.values())) + note
+        refusals = [item for item in self._errors.values() if isinstance(item, RequestRefusedError)]
+        if len(refusals) == len(self._urls):
+            raise RequestRefusedError(message, refusals[0].body, refusals[0].status)
         bodies, is_overdue = self._list_truncated_bodies(), now >= self.get_deadline()
         if bodies and (is_overdue or len(bodies) == len(self._urls)):
-            raise RequestRefusedError(message, bodies[0])
+            raise RequestRefusedError(message, bodies[0], HTTPStatus.GONE)
         if all("CERTIFICATE_VERIFY_FAILED" in str(error) for error in self._errors.values()):
             raise InputError(f"{message}; check authority_path")
         if is_overdue:
             raise GatewayUnavailableError(f"no gateway is available: {message}")
 
     def _list_truncated_bodies(self) -> list[bytes]:
-        bodies = (error.truncated_body for error in self._errors.values())
-        return [body for body in bodies if body is not None]
+        errors = (error for error in self._errors.values() if isinstance(error, AttemptError))
+        return [error.truncated_body for error in errors if error.truncated_body is not None]

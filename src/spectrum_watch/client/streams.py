@@ -5,6 +5,7 @@ open, and a further one is opened beside it. See journal/decisions/gateway/overl
 """
 
 import math
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -14,7 +15,7 @@ from queue import Empty, SimpleQueue
 
 import httpx
 
-from spectrum_watch.client.errors import AttemptError, RequestRefusedError
+from spectrum_watch.client.errors import AttemptError, RequestRefusedError, create_status_error
 from spectrum_watch.client.retries import MIN_RETRY_DELAY_S, RetrySchedule
 
 STALL_TIMEOUT_S = 0.2
@@ -25,6 +26,8 @@ MAX_RETRY_DELAY_S = 0.5
 
 Event = tuple[str, bytes]
 """An id and its data, which is empty if the event only states the stream's position."""
+_FAILURE = re.compile(rb": (410|503) (\{.*\})")
+"""The comment with which a gateway ends a stream whose next event it cannot read."""
 OpenResponse = AbstractContextManager[httpx.Response]
 
 
@@ -81,6 +84,8 @@ class EventStream:
         self._connections: dict[int, _Connection] = {}
         self._opened_at = [-math.inf] * len(self._urls)
         self._stalled_at = -math.inf
+        self._retries: RetrySchedule | None = None
+        """Of the failures since the last new event, or the last connection that ended normally."""
 
     def close(self) -> None:
         for connection in list(self._connections.values()):
@@ -95,7 +100,7 @@ class EventStream:
                 for event_id, data in events:
                     key = tuple(map(int, event_id.split("-")))
                     if is_new := key > last_key:
-                        last_key, self._last_id = key, event_id
+                        last_key, self._last_id, self._retries = key, event_id, None
                         self._close_others_if_steady(connection)
                     if data and (is_new or (repeats_last and key == last_key)):
                         yield data
@@ -110,9 +115,9 @@ class EventStream:
 
     def _receive_events(self) -> tuple[_Connection, list[Event]]:
         started_at = time.monotonic()
-        stall_time, retries = started_at + STALL_TIMEOUT_S, self._create_schedule()
+        stall_time = started_at + STALL_TIMEOUT_S
         while True:
-            open_time, index = self._plan_connection(retries, stall_time)
+            open_time, index = self._plan_connection(stall_time)
             timeout_s = min(max(open_time - time.monotonic(), 0), IDLE_TIMEOUT_S)
             try:
                 connection, events = self._queue.get(timeout=timeout_s)
@@ -133,16 +138,19 @@ class EventStream:
             del self._connections[connection.index]
             stall_time = now
             if connection.error is None:
-                retries = self._create_schedule()
+                self._retries = None
             else:
-                self._handle_error(connection.index, connection.error, retries)
+                self._handle_error(connection.index, connection.error)
 
-    def _create_schedule(self) -> RetrySchedule:
-        deadline = time.monotonic() + self._retry_timeout_s
-        return RetrySchedule(self._urls, deadline, MAX_RETRY_DELAY_S)
+    def _get_retries(self) -> RetrySchedule:
+        if self._retries is None:
+            deadline = time.monotonic() + self._retry_timeout_s
+            self._retries = RetrySchedule(self._urls, deadline, MAX_RETRY_DELAY_S)
+        return self._retries
 
-    def _plan_connection(self, retries: RetrySchedule, stall_time: float) -> tuple[float, int]:
+    def _plan_connection(self, stall_time: float) -> tuple[float, int]:
         """Return when to open the next connection, and the index of its URL."""
+        retries = self._get_retries()
         candidates = (
             (max(retries.get_retry_time(url), self._opened_at[index] + MIN_RETRY_DELAY_S), index)
             for index, url in enumerate(self._urls)
@@ -151,13 +159,14 @@ class EventStream:
         open_time, index = min(candidates, default=(math.inf, 0))
         return max(open_time, stall_time) if self._connections else open_time, index
 
-    def _handle_error(self, index: int, error: Exception, retries: RetrySchedule) -> None:
+    def _handle_error(self, index: int, error: Exception) -> None:
         """No gateway's answer ends the stream while another serves it."""
         is_served = any(item.is_established for item in self._connections.values())
         if is_served and isinstance(error, RequestRefusedError):
             error = AttemptError(str(error))
         if not isinstance(error, AttemptError):
             raise error
+        retries = self._get_retries()
         retries.add_failure(self._urls[index], error, self._opened_at[index])
         if not is_served:
             retries.raise_if_final(time.monotonic())
@@ -171,3 +180,6 @@ def _parse_events(response: httpx.Response) -> Iterator[list[Event]]:
         *events, partial_event = (partial_event + chunk).split(b"\n\n")
         fields = (event.partition(b"\ndata: ") for event in events)
         yield [(line[4:].decode(), data) for line, _, data in fields if line.startswith(b"id: ")]
+        if failure := _FAILURE.fullmatch(events[-1]) if events else None:
+            url = f"{response.url.scheme}://{response.url.netloc.decode()}"
+            raise create_status_error(url, int(failure[1]), failure[2])

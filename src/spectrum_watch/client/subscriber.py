@@ -16,12 +16,12 @@ import msgspec
 
 from spectrum_watch.api import (
     CHANGE_ID_HEADER,
+    CHANGE_SUBMITTED_HEADER,
     CLUSTER_ID_HEADER,
     FROM_FRAME_HEADER,
     Alert,
     ClusterStatus,
     DiscardRefusal,
-    ErrorBody,
     Fleet,
     FrameTrace,
     MapPage,
@@ -36,7 +36,7 @@ from spectrum_watch.client.errors import (
     AttemptError,
     GatewayUnavailableError,
     RequestRefusedError,
-    ServerError,
+    create_status_error,
 )
 from spectrum_watch.client.retries import RetrySchedule
 from spectrum_watch.client.streams import IDLE_TIMEOUT_S, EventStream
@@ -54,6 +54,7 @@ __all__ = [
 READ_TIMEOUT_S = 5.0
 CHANGE_TIMEOUT_S = 60.0
 MAX_RETRY_DELAY_S = 2.0
+UNCERTAIN_NOTE = "; an attempt was not answered or confirmed, so the change may have been saved"
 
 T = TypeVar("T")
 Report = TypeVar("Report", ClusterStatus, Fleet)
@@ -166,13 +167,27 @@ class Subscriber:
 
     def _get_report(self, path: str, report_type: type[Report]) -> Report:
         """Return the report of a gateway whose log is current, or of any if there is none."""
-        report = self.get_object(path, report_type)
-        last_index = self._url_index + len(self._urls) - 1
-        with suppress(InputError, GatewayUnavailableError):
-            while not report.serving and self._url_index < last_index:
-                self._url_index += 1
-                report = self.get_object(path, report_type)
+        for report in self.iterate_answers(path, report_type):
+            if report.serving:
+                break
         return report
+
+    def iterate_answers(self, path: str, object_type: type[T]) -> Iterator[T]:
+        """Yield the object at `path` of each gateway that answers, which is at least one.
+
+        The next request goes first to the gateway whose answer was yielded last.
+        """
+        yield self.get_object(path, object_type)
+        with suppress(InputError, GatewayUnavailableError):
+            for _ in self.rotate_gateways():
+                yield self.get_object(path, object_type)
+
+    def rotate_gateways(self) -> Iterator[None]:
+        """At each step prefer the next gateway, until every other one has been tried."""
+        last_index = self._url_index + len(self._urls) - 1
+        while self._url_index < last_index:
+            self._url_index += 1
+            yield
 
     def get_end_frame(self) -> int:
         """Return the first frame that is not saved yet."""
@@ -277,9 +292,11 @@ class Subscriber:
     ) -> httpx.Response:
         """Return the first successful response of any gateway. The caller closes it.
 
-        A change has one id at every gateway, so it is saved at most once.
+        A change has one id at every gateway, so it is saved at most once. Once an attempt's outcome
+        is unknown, one gateway's refusal does not show that the change is unsaved.
         """
-        if method in ("POST", "PUT") and CHANGE_ID_HEADER not in httpx.Headers(headers):
+        is_change, is_uncertain = method in ("POST", "PUT"), False
+        if is_change and CHANGE_ID_HEADER not in httpx.Headers(headers):
             change_id = f"{self.get_end_frame()}-{secrets.token_hex(16)}"
             headers = {CHANGE_ID_HEADER: change_id, **(headers or {})}
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
@@ -302,10 +319,15 @@ class Subscriber:
             started_at = time.monotonic()
             try:
                 return _send_request(self._client, url, request, stream=stream)
+            except RequestRefusedError as error:
+                if not is_uncertain or error.status == httpx.codes.CONFLICT:  # A coordinator's.
+                    raise
+                retries.add_failure(url, error, started_at)
             except AttemptError as error:
+                is_uncertain |= is_change and error.may_have_saved
                 retries.add_failure(url, error, started_at)
             self._url_index += 1
-            retries.raise_if_final(time.monotonic())
+            retries.raise_if_final(time.monotonic(), UNCERTAIN_NOTE if is_uncertain else "")
 
 
 def _send_request(
@@ -315,14 +337,15 @@ def _send_request(
         response = client.send(request, stream=stream)
         if response.is_success:
             return response
-        failure = f"{url}: {_read_error(response)}"
+        with closing(response):
+            failure = create_status_error(url, response.status_code, response.read())
+        may_have_saved = response.headers.get(CHANGE_SUBMITTED_HEADER) != "false"
     except httpx.TransportError as error:
-        raise AttemptError(f"{url}: {error}") from None
-    if response.status_code == httpx.codes.GONE:  # Another may have an archive.
-        raise AttemptError(failure, response.content)
-    if response.is_server_error:
-        raise ServerError(failure)
-    raise RequestRefusedError(failure, response.content)
+        failure = AttemptError(f"{url}: {error}")
+        may_have_saved = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+    if isinstance(failure, AttemptError):
+        failure.may_have_saved = may_have_saved
+    raise failure
 
 
 def _check_chain(
@@ -346,11 +369,3 @@ def _create_version_error(response: httpx.Response, cause: object) -> InputError
     return InputError(
         f"{response.url} is not a gateway of this client's version or a later one: {cause}"
     )
-
-
-def _read_error(response: httpx.Response) -> str:
-    with closing(response):
-        try:
-            return msgspec.json.decode(response.read(), type=ErrorBody).detail
-        except msgspec.DecodeError:
-            return f"HTTP status {response.status_code}"

@@ -32,6 +32,28 @@ class TruncatedError(UnavailableError):
         )
 
 
+class UnchainedFrameError(TruncatedError):
+    """The archive has a record of the frame, but nothing shows that it is this log's."""
+
+    def __init__(self, frame: int, oldest_frame: int, cause: str) -> None:
+        super().__init__(frame, oldest_frame)
+        self.args, self._cause = (frame, oldest_frame, cause), cause
+
+    def __str__(self) -> str:
+        return f"frame {self.frame} was removed by a retention order, and {self._cause}"
+
+
+class ArchiveReadError(UnavailableError):
+    """The archive's `file` cannot supply `frame`. Another gateway's archive can be intact."""
+
+    def __init__(self, frame: int, file: range, cause: str) -> None:
+        super().__init__(frame, file, cause)
+        self.frame, self.file, self._cause = frame, file, cause
+
+    def __str__(self) -> str:
+        return self._cause
+
+
 class LaggingIndexError(UnavailableError):
     """The answer depends on saved frames that the index does not have yet."""
 

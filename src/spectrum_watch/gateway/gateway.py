@@ -1,9 +1,11 @@
 """The state that a gateway's request handlers share."""
 
 import asyncio
+from dataclasses import replace
 
 from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.gateway import exports
+from spectrum_watch.gateway.archive_catalog import ArchiveCatalog
 from spectrum_watch.gateway.credentials import TokenRegistry
 from spectrum_watch.gateway.history import alerts, recovered
 from spectrum_watch.gateway.history.imported import Migration
@@ -35,6 +37,11 @@ class Gateway:
             self.log, cluster.get_data_directory(node), lambda: self.receiver_list.load_receivers()
         )
         self.index = Index(context, migration)
+        self.retention = RetentionKeeper(context, self.index, migration)
+        archive = self.log.archive
+        self._catalog = ArchiveCatalog(archive, context, self.index) if archive else None
+        self.log.archive_files = self._catalog
+        context = replace(context, reads_archive=True)
         # Separate pools, so that an export cannot block a report, nor a report a stream or scrape.
         self.stream_pool = WorkerPool(context, size=3, max_delay_s=MAX_QUEUE_DELAY_S)
         self.report_pool = WorkerPool(context, size=4, max_delay_s=MAX_QUEUE_DELAY_S)
@@ -47,7 +54,6 @@ class Gateway:
         )
         self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
-        self.retention = RetentionKeeper(context, self.index, migration)
         self.receiver_list: ReceiverList = ReceiverList(cluster, self.metrics_pool)
         self.sites = SiteRegistry(self.log, self.index, self.receiver_list)
         self.tokens = TokenRegistry(cluster, self.log.settings)
@@ -60,6 +66,7 @@ class Gateway:
         self.index.start()
         self._webhook_task = asyncio.create_task(self.webhook.deliver_forever())
         self._retention_task = asyncio.create_task(self.retention.run_forever())
+        self._catalog_task = self._catalog and asyncio.create_task(self._catalog.check_forever())
         self._site_task = asyncio.create_task(self.sites.seed_until_saved())
         self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
         restoration = restore_settings(self.log, self.index, self.report_pool)
@@ -74,6 +81,8 @@ class Gateway:
         self._preloads.cancel()
         self._webhook_task.cancel()
         self._retention_task.cancel()
+        if self._catalog_task:
+            self._catalog_task.cancel()
         self._site_task.cancel()
         self._token_task.cancel()
         self._setting_task.cancel()

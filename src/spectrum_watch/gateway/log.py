@@ -7,11 +7,16 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
-from typing import Any
+from typing import Any, Protocol
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest, has_change
-from spectrum_watch.gateway.errors import RefusedChangeError, TruncatedError, UnavailableError
+from spectrum_watch.gateway.errors import (
+    ArchiveReadError,
+    RefusedChangeError,
+    TruncatedError,
+    UnavailableError,
+)
 from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S, Follower, Result
 from spectrum_watch.gateway.log_server import LogServer
 from spectrum_watch.protocol.control import ChangeResult, RosterAction
@@ -19,7 +24,7 @@ from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_record
 from spectrum_watch.protocol.redactions import RedactionSignature
 from spectrum_watch.protocol.settings import SignedSetting
-from spectrum_watch.replication.archive import ArchiveError, open_archive
+from spectrum_watch.replication.archive import open_archive
 
 LATENCY_SAMPLE_COUNT = 1000
 LATENCY_WINDOW_MS = 10_000
@@ -45,12 +50,22 @@ class Signal:
         self._event = asyncio.Event()
 
 
+class ArchiveFiles(Protocol):
+    async def find_file(self, frame: int) -> range | None: ...
+
+    def add_read_error(self, error: ArchiveReadError) -> None: ...
+
+    def describe_problem(self) -> str | None: ...
+
+
 class MapLog:
     def __init__(self, cluster: Cluster, node: NodeId) -> None:
         self.configuration = configuration = cluster.configuration
         self.follower = Follower(configuration, node.number, Random(), self._get_transfer_time)
         self.tail = self.follower.tail
         self.archive = open_archive(cluster)
+        self.archive_files: ArchiveFiles | None = None
+        """Set if there is an archive."""
         self.changed = Signal()
         """Notified when the tail grows, and after any other step that finds it idle for 100 ms."""
         self.handle_change: Callable[[], None] = lambda: None
@@ -74,12 +89,7 @@ class MapLog:
         frame = max(frame, self.configuration.first_frame)
         if frame >= self.oldest_frame:
             return
-        archive = self.archive if uses_archive else None
-        try:
-            file = await asyncio.to_thread(archive.find_file, frame) if archive else None
-        except ArchiveError as error:
-            raise UnavailableError(str(error)) from None
-        if file is None:
+        if not (uses_archive and self.archive_files and await self.archive_files.find_file(frame)):
             raise TruncatedError(frame, self.oldest_frame)
 
     def start(self) -> None:
@@ -165,18 +175,26 @@ class MapLog:
 
     async def find_change(self, client: ChangeRequest) -> tuple[bool, int]:
         """Return whether the log has the change, and its frame or else the end of the search."""
+        if client.removed_frame is not None:
+            return True, client.removed_frame
         self.require_holder()
-        frame = max(
-            client.from_frame, self.configuration.first_frame, self.follower.cut.start_frame
-        )
+        frame = max(client.from_frame, self.configuration.first_frame)
         while frame < self.follower.saved_end_frame:
             if client.is_abandoned():
                 raise UnavailableError(ABANDONED_REASON)
-            for record in map(decode_record, (await self.read_segment(frame)).records):
+            try:
+                segment = await self.read_segment(frame)
+            except TruncatedError:  # The next attempt searches the index instead.
+                raise UnavailableError("the log was cut during the search for the change") from None
+            for record in map(decode_record, segment.records):
                 if has_change(record, client.id):
                     return True, record.frame
                 frame = record.end_frame
         return False, self.follower.saved_end_frame
+
+    async def is_saved(self, client: ChangeRequest) -> bool:
+        """A retry of a saved change succeeds, even where a first attempt would be refused."""
+        return bool(client.id) and (await self.find_change(client))[0]
 
     async def save_change(
         self,
@@ -192,6 +210,8 @@ class MapLog:
             if is_saved:
                 return frame
             client = client._replace(from_frame=frame)
+        if client is not None:
+            client.note_submission()
         request_id = self.follower.request_change(
             attachment, action, ids, time.monotonic(), client, **fields
         )

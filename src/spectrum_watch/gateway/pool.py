@@ -11,7 +11,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from spectrum_watch.configuration import ReceiverSite
 from spectrum_watch.gateway.child import ChildProcess
-from spectrum_watch.gateway.errors import JobCancelledError, UnavailableError
+from spectrum_watch.gateway.errors import ArchiveReadError, JobCancelledError, UnavailableError
 from spectrum_watch.gateway.job_queue import JobQueue
 from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.tasks import start_detached
@@ -33,6 +33,8 @@ class WorkerContext:
     log: MapLog
     data_directory: Path
     load_receivers: Callable[[], Awaitable[tuple[ReceiverSite, ...]]]
+    reads_archive: bool = False
+    """Whether removed frames come from the archive. No index may depend on that."""
 
 
 class _Worker(ChildProcess):
@@ -67,13 +69,20 @@ class _Worker(ChildProcess):
             elif kind is Reply.READ and is_cancelled():
                 self._cancel_read_ahead()
                 self.send_message(JobCancelledError())
-            elif kind is Reply.READ:
+            elif kind in (Reply.READ, Reply.FIND_ARCHIVE_FILE):
+                serve = self._serve_read if kind is Reply.READ else self._serve_archive_file
                 try:
-                    await self._serve_read(*value)
+                    await serve(*value)
                 except UnavailableError as error:
                     self.send_message(error)
             else:
+                if isinstance(value, ArchiveReadError) and self._log.archive_files:
+                    self._log.archive_files.add_read_error(value)
                 return kind, value
+
+    async def _serve_archive_file(self, frame: int) -> None:
+        files = self._log.archive_files if self._context.reads_archive else None
+        self.send_message(await files.find_file(frame) if files else None)
 
     async def _serve_read(self, frame: int, to_frame: int) -> None:
         """Send a segment, then fetch the next one while the worker processes it."""

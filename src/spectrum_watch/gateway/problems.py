@@ -48,6 +48,9 @@ def list_problems(gateway: Gateway, status: api.ClusterStatus, now: float) -> li
     )
     if gateway.retention.problem:
         problems.append(f"{node} cannot truncate the log: {gateway.retention.problem}")
+    problems.append(gateway.retention.describe_delay())
+    if (files := gateway.log.archive_files) and (problem := files.describe_problem()):
+        problems.append(f"{node} cannot serve archived maps: {problem}")
     if gateway.webhook.problem:
         problems.append(f"{node}: the webhook fails: {gateway.webhook.problem}")
     index_lag = follower.saved_end_frame - max(gateway.index.end_frame, status.first_frame)

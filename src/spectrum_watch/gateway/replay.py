@@ -7,7 +7,7 @@ import asyncio
 
 from cachetools import LRUCache
 
-from spectrum_watch.gateway.errors import MalformedRecordError
+from spectrum_watch.gateway.errors import ArchiveReadError, MalformedRecordError, TruncatedError
 from spectrum_watch.gateway.maps import read_events
 from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.tasks import start_detached
@@ -42,6 +42,10 @@ class ReplayCache:
                     raise
                 is_earlier = error.frames.stop <= frame
                 frames = range(frame, frames.stop if is_earlier else error.frames.start)
+            except (TruncatedError, ArchiveReadError) as error:
+                if error.frame == frame:
+                    raise
+                frames = range(frame, frames.stop if error.frame < frame else error.frame)
 
     async def _get_events(self, frames: range) -> bytes:
         """A cancelled caller starts no job. A started job finishes, which keeps its worker."""

@@ -32,6 +32,8 @@ MAX_RETRY_DELAY_S = 60.0
 PART_BYTES = 256 << 10
 STEPS_PER_DURATION = 32
 """The log is cut this often per retention period, and so holds as many snapshots."""
+MAX_CUT_OVERLAP_MS = 1_200_000
+"""Twice the age of the last table of quiet levels, which every cut keeps."""
 AUTHOR = "retention"
 
 logger = logging.getLogger(__name__)
@@ -57,6 +59,25 @@ class RetentionKeeper:
             self.problem,
             self._get_prepared_cut() is not None,
         )
+
+    def describe_delay(self) -> str | None:
+        """Return a problem if maps outlast the retention period, whatever the cause."""
+        log, duration_s = self._log, self._index.retention.duration_s
+        if duration_s is None or not log.tail.entries:
+            return None
+        band, (due_frame, step) = log.configuration.band, self._get_schedule(duration_s)
+        if log.oldest_frame < due_frame - 2 * step:
+            return (
+                f"the maps from {band.format_time(log.oldest_frame)} to "
+                f"{band.format_time(due_frame)} are past the retention period, but not yet removed"
+            )
+        stored_frame = max(log.follower.cut.start_frame, log.configuration.first_frame)
+        if stored_frame < log.oldest_frame - step - MAX_CUT_OVERLAP_MS // band.frame_period_ms:
+            return (
+                f"the holders still store the maps from {band.format_time(stored_frame)} on, "
+                f"although those before {band.format_time(log.oldest_frame)} are archived"
+            )
+        return None
 
     async def save_order(
         self, order: api.TruncationOrder, author: str, client: ChangeRequest | None = None
@@ -89,6 +110,8 @@ class RetentionKeeper:
                 + SUPERSEDED_LOG_ADVICE
             )
         if (cut := self._get_prepared_cut()) and cut.oldest_frame == frame:
+            if client:
+                client.note_submission()
             await self._save_cut(cut)
             return
         attachment = encode_attachment(
@@ -101,9 +124,11 @@ class RetentionKeeper:
         while True:
             state = self._index.retention
             try:
-                with suppress(ArchiveBusyError):
-                    await self._take_next_step()
+                await self._take_next_step()
                 self.problem, delay_s = None, POLL_INTERVAL_S
+            except ArchiveBusyError as error:  # This is normal while another gateway archives.
+                self.problem = str(error) if self.describe_delay() else None
+                delay_s = POLL_INTERVAL_S
             except (InputError, UnavailableError, OSError) as error:
                 if str(error) != self.problem:
                     logger.warning("cannot truncate the log: %s", error)
@@ -149,12 +174,18 @@ class RetentionKeeper:
         record = self._get_last_record()
         return record.unrecovered[0][0] if record.unrecovered else record.end_frame - 1
 
+    def _get_schedule(self, duration_s: float) -> tuple[int, int]:
+        """Return the oldest frame within the period, and the frame count between two cuts.
+
+        Ages are counted from the log's end, so a wrong clock here removes nothing.
+        """
+        frame_count = round(1000 * duration_s / self._log.configuration.band.frame_period_ms)
+        return self._log.tail.end_frame - frame_count, max(frame_count // STEPS_PER_DURATION, 1)
+
     async def _apply_setting(self, duration_s: float) -> None:
-        """Ages are counted from the log's end, so a wrong clock here removes nothing."""
         log, end_frame = self._log, self._log.tail.end_frame
-        frame_count = round(1000 * duration_s / log.configuration.band.frame_period_ms)
-        step = max(frame_count // STEPS_PER_DURATION, 1)
-        due_frame, removable_frame = end_frame - frame_count, self._get_removable_frame()
+        due_frame, step = self._get_schedule(duration_s)
+        removable_frame = self._get_removable_frame()
         if log.archive is None:
             if log.oldest_frame < min(due_frame - 2 * step, removable_frame - step):
                 raise InputError(

@@ -11,11 +11,11 @@ from collections.abc import AsyncGenerator
 from contextlib import suppress
 from typing import Any
 
-from spectrum_watch.api import expand_record
+from spectrum_watch.api import ErrorBody, TruncatedErrorBody, expand_record
 from spectrum_watch.gateway.connection import Stream, write_streams
-from spectrum_watch.gateway.errors import MalformedRecordError, UnavailableError
+from spectrum_watch.gateway.errors import MalformedRecordError, TruncatedError, UnavailableError
 from spectrum_watch.gateway.log import MapLog
-from spectrum_watch.gateway.maps import encode_events
+from spectrum_watch.gateway.maps import encode_events, encode_json
 from spectrum_watch.gateway.pool import WorkerPool
 from spectrum_watch.gateway.record_checks import check_record
 from spectrum_watch.gateway.replay import ReplayCache
@@ -65,14 +65,17 @@ class MapFeed:
                 if end_frame > frame:
                     frame, sent_at = end_frame, time.monotonic()
                 elif frame >= tail.end_frame:
-                    await log.wait_for_holder()
+                    try:
+                        await log.wait_for_holder()
+                    except UnavailableError:
+                        return
                     if time.monotonic() - sent_at >= HEARTBEAT_INTERVAL_S:
                         sent_at = time.monotonic()
                         yield HEARTBEAT
-        except MalformedRecordError as error:
-            yield f": {error}\n\n".encode()
-        except UnavailableError:
-            return
+        except TruncatedError as error:
+            yield b": 410 %b\n\n" % encode_json(TruncatedErrorBody(str(error), error.oldest_frame))
+        except UnavailableError as error:
+            yield b": 503 %b\n\n" % encode_json(ErrorBody(str(error)))
 
     async def _yield_to_live_stream(self) -> None:
         """Let one subscriber that is catching up continue per iteration of the event loop."""

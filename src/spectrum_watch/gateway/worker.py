@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 from spectrum_watch.configuration import Configuration, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.gateway.errors import (
+    ArchiveReadError,
     JobCancelledError,
     MalformedRecordError,
     TruncatedError,
@@ -37,6 +38,7 @@ NICENESS = 10
 
 class Reply(Enum):
     READ = auto()
+    FIND_ARCHIVE_FILE = auto()
     GET_END = auto()
     GET_CUT = auto()
     GET_ADDED_RECEIVERS = auto()
@@ -98,7 +100,7 @@ class LogReader:
                     yield record
             except MalformedRecordError as error:
                 from_frame = error.frames.stop
-            except TruncatedError:
+            except (TruncatedError, ArchiveReadError):
                 raise
             except UnavailableError:
                 continue
@@ -123,11 +125,11 @@ class LogReader:
             from_frame = records[-1].end_frame
 
 
-def _read_archive(archive: Archive, frame: int) -> Segment | None:
+def _read_archive(archive: Archive, file: range, frame: int) -> Segment:
     try:
-        return archive.read_segment(frame)
-    except ArchiveError as error:  # Another gateway's archive can be intact.
-        raise UnavailableError(str(error)) from None
+        return archive.read_block(file, frame)
+    except ArchiveError as error:
+        raise ArchiveReadError(frame, file, str(error)) from None
 
 
 def run_index_job(reader: LogReader, job: Callable[..., Any], *arguments: Any) -> Any:
@@ -161,8 +163,8 @@ def serve_jobs(connection: Connection) -> None:
         try:
             return ask_parent(Reply.READ, frame, to_frame)
         except TruncatedError:
-            if archive and (segment := _read_archive(archive, frame)):
-                return segment
+            if archive and (file := ask_parent(Reply.FIND_ARCHIVE_FILE, frame)):
+                return _read_archive(archive, file, frame)
             raise
 
     os.nice(max(NICENESS - os.nice(0), 0))
@@ -192,3 +194,5 @@ def serve_jobs(connection: Connection) -> None:
             connection.send((Reply.RAISE, error))
         except ProtocolError as error:
             connection.send((Reply.RAISE, UnavailableError(f"the saved log is invalid: {error}")))
+        except OSError as error:
+            connection.send((Reply.RAISE, UnavailableError(str(error))))

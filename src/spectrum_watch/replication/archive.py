@@ -39,6 +39,9 @@ SUPERSEDED_LOG_ADVICE = (
     "archive"
 )
 
+FileVersion = tuple[int, int, int]
+"""Changes when the file is replaced or written to."""
+
 _FILE_NAME = re.compile(r"maps-(\d{15})-(\d{15})\.archive")
 _PARTIAL_NAME = ".partial"
 _SCHEMA = f"""
@@ -85,18 +88,37 @@ class Archive:
 
     def find_file(self, frame: int) -> range | None:
         """An operator can add and delete files at any time, so the last listing is only a hint."""
-        file = _find_file(self._files, frame)
-        if file and os.access(self._get_path(file), os.F_OK):
+        file = find_range(self._files, frame)
+        if file and os.access(self.get_path(file), os.F_OK):
             return file
-        return _find_file(self.list_files(), frame)
+        return find_range(self.list_files(), frame)
 
     def read_segment(self, frame: int) -> Segment | None:
         """Return the verified block that holds `frame`, or None if no file has it."""
-        if not (file := self.find_file(frame)):
-            return None
+        file = self.find_file(frame)
+        return self.read_block(file, frame) if file else None
+
+    def read_block(self, file: range, frame: int) -> Segment:
+        """Return the block of `file` that holds `frame`, checked against its own hashes."""
         with self._open_file(file) as database:
             block = _read_block(database, frame)
             return Segment(0, block.start.hash, decode_block(block))
+
+    def match_positions(
+        self, file: range, positions: list[Position]
+    ) -> tuple[Position, int] | None:
+        """Return the start of `file`, and the frame of the first of `positions` that it has."""
+        if not positions:
+            return None
+        with self._open_file(file) as database:
+            for position in positions:
+                block = _read_block(database, position.frame - 1)
+                if block.end == position or (
+                    block.end.frame > position.frame
+                    and not LogWindow(block.start, decode_block(block)).contradicts(position)
+                ):
+                    return _read_block(database, file.start).start, position.frame
+        return None
 
     def verify_frames(self, frames: range) -> Iterator[Position]:
         """Check that one hash chain covers `frames`, and yield the end of each of its blocks.
@@ -106,14 +128,14 @@ class Archive:
         if a file was removed or written to after it was read.
         """
         files, frame, chain = self.list_files(), frames.start, None
-        versions: dict[range, tuple[int, int, int] | None] = {}
+        versions: dict[range, FileVersion | None] = {}
         while frame < frames.stop:
-            if not (file := _find_file(files, frame)):
+            if not (file := find_range(files, frame)):
                 raise ArchiveError(f"no file in {self.directory} has frame {frame}")
             # `read_segment` changes to the next file at its start, even inside this one.
             next_starts = (item.start for item in files if item.start > frame)
             stop = min(file.stop, frames.stop, next(next_starts, file.stop))
-            versions.setdefault(file, self._read_version(file))
+            versions.setdefault(file, self.read_version(file))
             with self._open_file(file) as database:
                 while frame < stop:
                     block = _read_block(database, frame)
@@ -122,7 +144,7 @@ class Archive:
                         raise DamagedBlockError(block, "it does not continue the hash chain")
                     if chain and (window.contradicts(chain.end) or chain.contradicts(window.end)):
                         raise ArchiveError(
-                            f"{self._get_path(file)} does not continue the hash chain at frame "
+                            f"{self.get_path(file)} does not continue the hash chain at frame "
                             f"{frame}: {SUPERSEDED_LOG_ADVICE}"
                         )
                     if chain is None or window.end.frame > chain.end.frame:
@@ -130,8 +152,8 @@ class Archive:
                         yield block.end
                     frame = min(block.end.frame, stop)
         for file, version in versions.items():
-            if self._read_version(file) != version:
-                raise ArchiveError(f"{self._get_path(file)} changed during its verification")
+            if self.read_version(file) != version:
+                raise ArchiveError(f"{self.get_path(file)} changed during its verification")
 
     def add_segments(self, segments: Iterable[Segment]) -> Iterator[int]:
         """Store consecutive `segments` in new files, and yield the end frame of each block."""
@@ -149,7 +171,7 @@ class Archive:
                         yield end.frame
                     database.commit()
                 _flush_file(partial)
-                path = self._get_path(range(first.start.frame, end.frame))
+                path = self.get_path(range(first.start.frame, end.frame))
                 if not path.exists():  # The caller listed the files before it held the lock.
                     partial.rename(path)
                 sync_path(self.directory)
@@ -160,19 +182,19 @@ class Archive:
             with self._open_file(file):
                 pass
 
-    def _get_path(self, file: range) -> Path:
+    def get_path(self, file: range) -> Path:
         return self.directory / f"maps-{file.start:015}-{file.stop:015}.archive"
 
-    def _read_version(self, file: range) -> tuple[int, int, int] | None:
+    def read_version(self, file: range) -> FileVersion | None:
         try:
-            status = self._get_path(file).stat()
+            status = self.get_path(file).stat()
         except OSError:
             return None
         return status.st_ino, status.st_size, status.st_mtime_ns
 
     @contextmanager
     def _open_file(self, file: range) -> Iterator[sqlite3.Connection]:
-        path = self._get_path(file)
+        path = self.get_path(file)
         uri = f"{path.resolve().as_uri()}?immutable=1&mode=ro"
         with _translate_errors(path), closing(sqlite3.connect(uri, uri=True)) as database:
             (version,) = database.execute("PRAGMA user_version").fetchone()
@@ -210,9 +232,10 @@ def read_segments(read_segment: Callable[[int], Segment], frames: range) -> Iter
         frame = window.end.frame
 
 
-def _find_file(files: list[range], frame: int) -> range | None:
-    end = bisect_right(files, frame, key=attrgetter("start"))
-    return next((file for file in reversed(files[:end]) if frame in file), None)
+def find_range(ranges: list[range], frame: int) -> range | None:
+    """Return the last of the sorted `ranges` that has `frame`."""
+    end = bisect_right(ranges, frame, key=attrgetter("start"))
+    return next((ranges[index] for index in reversed(range(end)) if frame in ranges[index]), None)
 
 
 def _read_block(database: sqlite3.Connection, frame: int) -> Block:

@@ -1,14 +1,16 @@
-"""Derives the index rows of archived frames again, for one request."""
+"""What requests about archived frames take from the index, and derive again from the archive."""
 
 import sqlite3
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from spectrum_watch.formats.log_range import iterate_entries
+from spectrum_watch.gateway.history.changes import decode_attachment
 from spectrum_watch.gateway.history.database import Position, open_snapshot, read_position
 from spectrum_watch.gateway.history.level_indexer import REPEAT_WINDOW_COUNT, index_segments
 from spectrum_watch.gateway.history.recovered import encode_page, store_map
 from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.protocol import replication
 from spectrum_watch.protocol.levels import get_window_size
 from spectrum_watch.protocol.records import Status
 
@@ -38,6 +40,18 @@ def read_page(reader: LogReader, frames: range, limit: int) -> bytes:
     """Return a page of recovered maps."""
     with open_with_archive(reader, frames) as database:
         return encode_page(reader.configuration.band, database, frames, limit)
+
+
+def read_ordered_positions(reader: LogReader) -> list[replication.Position]:
+    """Return the archive's end in each truncation order, which was compared with this log."""
+    query = "SELECT attachment FROM changes WHERE licence_count IS NULL"
+    with open_snapshot(reader, 0) as database:
+        orders = (decode_attachment(data).truncation for (data,) in database.execute(query))
+        return [
+            replication.Position(order.archive_to_frame, bytes.fromhex(order.archive_hash))
+            for order in orders
+            if order
+        ]
 
 
 def _copy_rows(database: sqlite3.Connection, table: str, column: str, frames: range) -> None:

@@ -33,8 +33,10 @@ async def change_roster(
 ) -> Response:
     """Add, retire, quarantine, release or discard receivers."""
     change = await read_json(request, RosterChange, MAX_ROSTER_BODY_BYTES)
+    identity = await client.identify_change(msgspec.json.encode(change))
     count = len(await gateway.receiver_list.load_receivers())
-    if (highest_id := max(change.receiver_ids)) >= count:
+    highest_id = max(change.receiver_ids)
+    if highest_id >= count and not await gateway.log.is_saved(identity):
         raise InputError(
             f"no receiver {highest_id}: the cluster.toml of {gateway.node} has {count} receivers; "
             "provision the receiver, and copy the file to the gateway's machine"
@@ -43,7 +45,6 @@ async def change_roster(
     max_frame_count = None if change.max_frame_count is msgspec.UNSET else change.max_frame_count
     if max_frame_count is not None and action is not RosterAction.DISCARD:
         raise InputError(f"max_frame_count is for the action discard, not {change.action}")
-    identity = await client.identify_change(msgspec.json.encode(change))
     attachment = encode_attachment(identity.id, roster_change=change, author=author)
     if action is RosterAction.ADD:
         await gateway.sites.seed_sites()  # Its region counts from its first frame.

@@ -9,7 +9,7 @@ import msgspec
 from fastapi import Request, Response
 from starlette.types import Receive, Scope, Send
 
-from spectrum_watch.api import ErrorBody, TruncatedErrorBody
+from spectrum_watch.api import CHANGE_SUBMITTED_HEADER, ErrorBody, TruncatedErrorBody
 from spectrum_watch.gateway.connection import Stream, delimit_body
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
@@ -137,7 +137,10 @@ def create_retry_response(request: Request, error: UnavailableError) -> Response
     if is_event_source(request):
         body = f": {error}\nretry: 1000\n\n"
         return Response(body, media_type=EVENT_STREAM, headers={"cache-control": "no-store"})
-    return JsonResponse(ErrorBody(str(error)), 503, {"retry-after": "1"})
+    headers = {"retry-after": "1"}
+    if request.method in ("POST", "PUT") and not hasattr(request.state, "is_submitted"):
+        headers[CHANGE_SUBMITTED_HEADER] = "false"
+    return JsonResponse(ErrorBody(str(error)), 503, headers)
 
 
 async def _wait_for_disconnect(receive: Receive) -> None:

@@ -52,12 +52,13 @@ async def replace_retention(
 ) -> Response:
     """Have the gateways with an `archive_directory` archive and remove old maps from now on."""
     setting = await read_json(request, api.RetentionSetting, MAX_BODY_BYTES)
-    if setting.duration_s is not None and gateway.log.archive is None:
+    identity = await client.identify_change(msgspec.json.encode(setting))
+    lacks_archive = setting.duration_s is not None and gateway.log.archive is None
+    if lacks_archive and not await gateway.log.is_saved(identity):
         raise InputError(
             f"{gateway.node} has nowhere to archive maps: set archive_directory in its "
             "cluster.toml, and restart it"
         )
-    identity = await client.identify_change(msgspec.json.encode(setting))
     attachment = encode_attachment(identity.id, retention=setting, author=author)
     await gateway.log.save_change(attachment, identity)
     return await get_retention(gateway)

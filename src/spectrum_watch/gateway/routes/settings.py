@@ -47,6 +47,7 @@ async def change_setting(gateway: CurrentGateway, request: Request, author: Toke
     log, setting = gateway.log, await read_json(request, SignedSetting, MAX_BODY_BYTES)
     check_token_again(request)
     log.settings.check_setting(setting)
+    request.state.is_submitted = True
     try:
         frame = await _save_setting(log, request, setting, author)
     except UnavailableError as error:  # The key that it revokes may be why the log has stopped.

@@ -62,8 +62,8 @@ async def change_sites(
     await _wait_for_index(gateway)
     try:
         await gateway.sites.check_change(change)
-    except InputError:  # A retry of a saved change succeeds, whatever has been saved since.
-        if not (identity.id and (await log.find_change(identity))[0]):
+    except InputError:
+        if not await log.is_saved(identity):
             raise
     await gateway.sites.seed_sites()
     frame = await log.save_change(attachment, identity)

@@ -1,0 +1,9 @@
+# `truncate` waited without end at a gateway with a full disk
+
+**Found by** an independent tester (a model). The other gateway had the snapshot ready. The only message was "a worker process failed".
+
+**Cause.** The command polled only the gateway that answered. An `OSError` ended the worker instead of its job.
+
+**Fix.** It polls every gateway, and sends the order to the one that is ready. It ends with the causes once all have failed for 60 s. Workers pass an `OSError` on.
+
+**Test.** `test_truncate_uses_the_gateway_that_has_room_or_names_the_cause`.
