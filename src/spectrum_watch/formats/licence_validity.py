@@ -30,6 +30,8 @@ _NO_DATE = {
     "cancelled": re.compile(r"never", re.IGNORECASE),
 }
 
+_REVOKED = re.compile(r"cancell?ed|revoked|surrendered|withdrawn")
+"""Unlike a suspension or a termination, these end the licence even where they have a date."""
 _OTHER_TERM = re.compile(r"expired|lapsed|pending|planned|refused|rejected|declined|not granted")
 """These can describe an earlier or a requested term of a licence that is in force."""
 
@@ -40,7 +42,7 @@ class Validity(NamedTuple):
     is_skipped: bool = False
     """Its status says that it is not in force, but not since when."""
     is_revoked: bool = False
-    """That status ends the licence itself."""
+    """Its status, or a cancellation date, ends the licence itself and not only this term."""
 
 
 def resolve_values(table: RegisterTable, glossary: Glossary) -> None:
@@ -134,6 +136,11 @@ def read_validity(table: RegisterTable) -> Iterator[Validity]:
     dates = dict(zip(columns, table.parse_columns(columns, cells.parse_dates), strict=True))
     status_texts = [table.texts[column] for column in limits["status"]]
     not_in_force = set(filter(_NOT_IN_FORCE.fullmatch, set().union(*status_texts)))
+    revocation_columns = [
+        column
+        for column in limits["cancelled"]
+        if "termin" not in (column.choice or column.name).lower()
+    ]
     for index in range(len(table.lines)):
         start, end, start_column = None, None, None
         for column, values in dates.items():  # The starts come first.
@@ -147,14 +154,19 @@ def read_validity(table: RegisterTable) -> Iterator[Validity]:
                 problem = f"is before the start {table.texts[start_column][index]!r}"
                 raise table.create_error(column, index, problem)
             end = min(end or day[1], day[1])
-        validity = Validity(start, end)
+        is_revoked = any(_REVOKED.fullmatch(texts[index]) for texts in status_texts) or any(
+            dates[column][index] for column in revocation_columns
+        )
+        validity = Validity(start, end, False, is_revoked)
         for texts in () if end and end <= now else status_texts:
             if (status := texts[index]) in not_in_force and not any(
                 dates[column][index] and _is_date_of(status, column)
                 for column in limits["cancelled"]
             ):
                 table.warn(index, f"skipped for the status {status!r}")
-                validity = Validity(start, end, True, not _OTHER_TERM.fullmatch(status))
+                validity = Validity(
+                    start, end, True, is_revoked or not _OTHER_TERM.fullmatch(status)
+                )
                 break
         yield validity
 

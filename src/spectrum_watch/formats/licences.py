@@ -4,8 +4,9 @@ The file is read by column, and each distinct text of a column is parsed once.
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from itertools import permutations
 from typing import NamedTuple
@@ -17,7 +18,12 @@ from spectrum_watch.formats.cells import Cell
 from spectrum_watch.formats.licence_columns import AREA_FIELDS, USUAL_MEANINGS, Column
 from spectrum_watch.formats.licence_rows import MAX_ROW_COUNT, RegisterTable
 from spectrum_watch.formats.licence_terms import Glossary, RegisterError
-from spectrum_watch.formats.licence_validity import USUAL_STATUSES, read_validity, resolve_values
+from spectrum_watch.formats.licence_validity import (
+    USUAL_STATUSES,
+    Validity,
+    read_validity,
+    resolve_values,
+)
 
 MAX_FILE_BYTES = 256 * 2**20
 MAX_LINE_COUNT = 4 * MAX_ROW_COUNT
@@ -72,7 +78,7 @@ def _read_licences(table: RegisterTable) -> list[Licence]:
         )
     expects_commas = _expects_decimal_commas(table)
     licences: list[Licence] = []
-    revocations: dict[tuple[str, Edges], tuple[int, datetime | None]] = {}
+    revocations: defaultdict[tuple[str, Edges], list[tuple[int, Validity]]] = defaultdict(list)
     for index, (licence_id, holder, ranges, validity, area) in enumerate(
         zip(
             table.texts[id_column],
@@ -87,18 +93,27 @@ def _read_licences(table: RegisterTable) -> list[Licence]:
             raise table.create_error(id_column, index, "is empty; fill it in, or delete the row")
         for edges in ranges:
             if validity.is_revoked:
-                revocations[licence_id, edges] = index, validity.start
-            elif not validity.is_skipped:
+                revocations[licence_id, edges].append((index, validity))
+            if not validity.is_skipped:
                 licences.append(Licence(licence_id, holder, *edges, *validity[:2], *area))
     now = datetime.now(UTC)
     for item in licences if revocations else ():
-        if revocation := revocations.get((item.id, (item.low_hz, item.high_hz))):
-            index, start = revocation
-            is_reissued = start and item.valid_from and start < item.valid_from
-            if not (is_reissued or (item.valid_until and item.valid_until <= now)):
+        for index, revocation in revocations.get((item.id, (item.low_hz, item.high_hz)), ()):
+            if _outlasts_revocation(item, revocation, now):
                 problem = "is not in force here, but is in another row with the same frequencies; "
                 raise table.create_error(id_column, index, problem + "delete the outdated row")
     return licences
+
+
+def _outlasts_revocation(licence: Licence, revocation: Validity, now: datetime) -> bool:
+    """Return whether `licence` stays in force after `revocation`, without being issued later."""
+    revoked_at = None if revocation.is_skipped else revocation.end
+    if issued_at := licence.valid_from:
+        if revocation.start and revocation.start < issued_at:
+            return False
+        if revoked_at and revoked_at - timedelta(days=1) <= issued_at:  # From that day on.
+            return False
+    return not licence.valid_until or licence.valid_until > max(revoked_at or now, now)
 
 
 def _expects_decimal_commas(table: RegisterTable) -> bool:
