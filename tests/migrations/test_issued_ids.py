@@ -96,8 +96,13 @@ def check_upgrade(log, served, directory):
     return new_ids
 
 
+def list_actions(incident):
+    """Omit `duration_s`, which earlier releases did not serve."""
+    return [action | {"duration_s": None} for action in incident["actions"]]
+
+
 def count_actions(incidents):
-    return Counter(str(action) for item in incidents.values() for action in item["actions"])
+    return Counter(str(action) for item in incidents.values() for action in list_actions(item))
 
 
 @pytest.mark.parametrize("name", SERVED["logs"])
@@ -108,9 +113,9 @@ def test_log_keeps_its_alerts_ids_and_actions(tmp_path, name):
     reader = create_reader(log, tmp_path)
     if {item["id"] for item in list_incidents(reader)} == served["incidents"].keys():
         assert {new_ids[item] for item in served["incidents"]} == served["incidents"].keys()
-        found = {item["id"]: (item["state"], item["actions"]) for item in list_incidents(reader)}
+        found = {item["id"]: (item["state"], list_actions(item)) for item in list_incidents(reader)}
         assert found == {
-            key: (item["state"], item["actions"]) for key, item in served["incidents"].items()
+            key: (item["state"], list_actions(item)) for key, item in served["incidents"].items()
         }
         queue = [[list(key), item.id] for key, item in list_undelivered(reader, (0, 0), 1000)]
         assert queue == served["queue"]

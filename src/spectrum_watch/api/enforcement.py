@@ -74,14 +74,15 @@ class IncidentAction(Struct, forbid_unknown_fields=True):
             raise InputError(f"duration_s applies to suppress, not to {self.action}")
 
 
-class SavedIncidentAction(Struct):
-    """`author` is the name of the token that sent the action."""
+class SavedIncidentAction(Struct, omit_defaults=True):
+    """`author` is the name of the token that sent the action. `duration_s` is a suppression's."""
 
     frame: int
     time: str
     author: str
     action: IncidentActionName
     note: str
+    duration_s: float | None = None
 
 
 class Incident(Extent):
@@ -93,6 +94,8 @@ class Incident(Extent):
     from frequency hoppers, and `active_frame_count` is the sum over those. `end_uncertain` means
     that `end_frame` does not show it idle: it is unobserved, or lacks an outside position.
     `single_receiver` means that each listing rests on one receiver, so it can be a radio's spur.
+    `outside_licence_area` means that it has a transmission on a licensed channel, which was located
+    outside the area of each of that channel's licences.
     """
 
     peak_score: float
@@ -108,6 +111,7 @@ class Incident(Extent):
     end_uncertain: bool = False
     origin: Origin | None = None
     single_receiver: bool = False
+    outside_licence_area: bool = False
 
 
 class IncidentPage(Struct):

@@ -123,8 +123,14 @@ def _print_details(incident: api.Incident, as_json: bool) -> None:
         print(f"It is suppressed by incident {incident.suppressed_by}.")
     if incident.actions:
         print()
-        rows = ((item.time, item.author, item.action, item.note) for item in incident.actions)
+        rows = (
+            (item.time, item.author, _describe_action(item), item.note) for item in incident.actions
+        )
         tables.print_table(("Time", "Token", "Action", "Note"), rows)
+
+
+def _describe_action(item: api.SavedIncidentAction) -> str:
+    return f"{item.action} for {item.duration_s:,.10g} s" if item.duration_s else item.action
 
 
 def _print_incidents(items: Iterable[api.Incident]) -> int:
@@ -151,6 +157,7 @@ def _describe_state(item: api.Incident) -> str:
     region = ", region unknown" if item.origin and item.origin.region is None else ""
     flags = ", ongoing" * item.ongoing + ", recovered" * item.recovered + hopping + region
     flags += ", may end later" * (item.end_uncertain and not item.ongoing)
+    flags += ", outside its licence area" * item.outside_licence_area
     return item.state + flags + ", rests on one receiver" * item.single_receiver
 
 

@@ -5,12 +5,15 @@ it was a hopping one. Recovery can move the id, but a suppression never covers m
 """
 
 import sqlite3
-from itertools import pairwise
+from collections import defaultdict
 from typing import NamedTuple
 
 from spectrum_watch import api
-from spectrum_watch.gateway.history.blocks import Key
+from spectrum_watch.configuration import Band
+from spectrum_watch.gateway.history.blocks import Key, parse_key
+from spectrum_watch.gateway.history.changes import decode_attachment
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
+from spectrum_watch.gateway.history.incidents.settings import count_frames
 
 _COLUMNS = (
     "incident_actions.rowid, id_frame, id_number, frame, state, end_frame, was_hopping, "
@@ -44,7 +47,7 @@ class StateAction(NamedTuple):
     frame: int
     state: api.IncidentState
     end_frame: int | None
-    """That of a suppression with a duration, which a later action can have shortened."""
+    """That of a suppression with a duration, or the frame of its incident's next action."""
     was_hopping: bool
     first_channel: int
     last_channel: int
@@ -52,16 +55,37 @@ class StateAction(NamedTuple):
 
 def store_action(
     database: sqlite3.Connection,
+    band: Band,
     key: Key,
     action: api.SavedIncidentAction,
-    end_frame: int | None,
     target: Target,
 ) -> None:
+    end_frame = _compute_ordered_end(band, action)
     row = (
         *(*key, action.frame, api.ACTION_STATES.get(action.action), end_frame, target.is_hopping),
         *(target.channels[0], target.channels[-1], target.open_channel, encode_blob(action)),
     )
     database.execute("INSERT INTO incident_actions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
+
+
+def _compute_ordered_end(band: Band, action: api.SavedIncidentAction) -> int | None:
+    return action.frame + count_frames(band, action.duration_s) if action.duration_s else None
+
+
+def restore_durations(database: sqlite3.Connection) -> None:
+    """Copy each suppression's duration from its change. Release 1.0.0 indexed only its end."""
+    source = "FROM incident_actions WHERE end_frame IS NOT NULL"
+    query = f"SELECT frame, attachment FROM changes WHERE frame IN (SELECT frame {source})"
+    durations_s = defaultdict(list)
+    for frame, data in database.execute(f"{query} ORDER BY rowid"):
+        if (change := decode_attachment(data).incident_action) and change[1].duration_s:
+            durations_s[*parse_key(change[0]), frame].append(change[1].duration_s)
+    query = f"SELECT rowid, data, id_frame, id_number, frame {source} ORDER BY rowid DESC"
+    for row_id, data, *key in database.execute(query).fetchall():
+        action = decode_blob(data, api.SavedIncidentAction)
+        action.duration_s = durations_s[tuple(key)].pop()
+        statement = "UPDATE incident_actions SET data = ? WHERE rowid = ?"
+        database.execute(statement, (encode_blob(action), row_id))
 
 
 def list_actions(database: sqlite3.Connection, label: int) -> list[api.SavedIncidentAction]:
@@ -77,17 +101,28 @@ def list_state_actions(
     return [StateAction(*row) for row in database.execute(query, (label, is_hopping))]
 
 
-def end_superseded(database: sqlite3.Connection, actions: list[StateAction]) -> int | None:
-    """End each suppression at the next of one incident's `actions`. Return the earliest new end."""
-    rows = [
-        (later.frame, action.row_id)
-        for action, later in pairwise(actions)
-        if action.end_frame and later.frame < action.end_frame
-    ]
-    if not rows:
-        return None
-    database.executemany("UPDATE incident_actions SET end_frame = ? WHERE rowid = ?", rows)
-    return rows[0][0]
+def update_suppression_ends(
+    database: sqlite3.Connection, band: Band, label: int, is_hopping: bool
+) -> list[tuple[StateAction, int]]:
+    """End each suppression as ordered, or at the next action that its incident has now.
+
+    A merge can be temporary, so an end can also move back. An action on another kind of incident
+    follows only those on its own id. Return the changed actions as they were, with their new ends.
+    """
+    query = f"SELECT data, {_COLUMNS} {_BY_LABEL} AND state IS NOT NULL ORDER BY 2 DESC"
+    next_frames: dict[Key | None, int] = {}
+    changes = []
+    for data, *columns in database.execute(query, (label,)).fetchall():
+        action = StateAction(*columns)
+        group = None if action.was_hopping == is_hopping else (action.id_frame, action.id_number)
+        if end_frame := _compute_ordered_end(band, decode_blob(data, api.SavedIncidentAction)):
+            end_frame = min(end_frame, next_frames.get(group, end_frame))
+            if end_frame != action.end_frame:
+                statement = "UPDATE incident_actions SET end_frame = ? WHERE rowid = ?"
+                database.execute(statement, (end_frame, action.row_id))
+                changes.append((action, end_frame))
+        next_frames[group] = action.frame
+    return changes
 
 
 def find_suppression(

@@ -3,6 +3,7 @@
 import sqlite3
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
 
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.incidents.totals import Part, Totals, sum_totals
@@ -27,6 +28,15 @@ def read_labels(database: sqlite3.Connection, block_frame: int, count: int) -> l
     """Return the labels of a block's first `count` slots."""
     query = "SELECT label FROM incident_parts WHERE block_frame = ? AND slot < ? ORDER BY slot"
     return [label for (label,) in database.execute(query, (block_frame, count))]
+
+
+def list_assignment_frames(
+    database: sqlite3.Connection, channels: range, frames: range
+) -> list[int]:
+    """Return those of `frames` in which an incident gained one of `channels`."""
+    query = "SELECT frame FROM incident_channels WHERE channel = ? AND frame >= ? AND frame < ?"
+    rows = (database.execute(query, (channel, frames.start, frames.stop)) for channel in channels)
+    return sorted({frame for (frame,) in chain.from_iterable(rows)})
 
 
 def replace_parts(database: sqlite3.Connection, old: Parts, new: Parts) -> None:

@@ -1,16 +1,18 @@
 """One row per incident, which is derived from its parts, ids and actions."""
 
 import sqlite3
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 import msgspec
 
+from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.blocks import Key, KeyAllocator
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.incidents import actions, ids
 from spectrum_watch.gateway.history.incidents.parts import (
     Parts,
+    list_assignment_frames,
     relabel_parts,
     replace_parts,
     sum_by_label,
@@ -66,8 +68,16 @@ def read_incident(database: sqlite3.Connection, label: int | None) -> Incident |
 class IncidentTable:
     """The indexer's writer of parts and rows."""
 
-    def __init__(self, database: sqlite3.Connection, settings: Settings) -> None:
-        self._database, self._settings = database, settings
+    def __init__(
+        self,
+        database: sqlite3.Connection,
+        band: Band,
+        settings: Settings,
+        mark_dirty: Callable[[range], None],
+    ) -> None:
+        """`mark_dirty` schedules frames to be grouped again."""
+        self._database, self._band, self._settings = database, band, settings
+        self._mark_dirty = mark_dirty
         self._keys, self._log_frame = KeyAllocator(), 0
         self.is_importing = False
         """The webhook's queue is imported with the ids, so what it lacks waits as `UNQUEUED`."""
@@ -145,24 +155,46 @@ class IncidentTable:
         return sums
 
     def _write_rows(self, sums: dict[int, Part | None], *, must_revise: bool) -> None:
-        database, previous_rows, end_frames = self._database, {}, []
+        database, previous_rows = self._database, {}
         for label in sums:
             self.expiry_frames.pop(label, None)
             query = "DELETE FROM incidents WHERE label = ? RETURNING data"
             for (data,) in database.execute(query, (label,)).fetchall():
                 row = decode_incident(data)
                 previous_rows[row.key] = row
-        for _, total in sorted(sums.items()):
-            if total:
-                found = actions.list_state_actions(database, total.label, total.is_hopping)
-                if end_frame := actions.end_superseded(database, found):
-                    end_frames.append(end_frame)
-                row = self._derive_row(total, found, previous_rows)
-                self._insert_row(row)
-                if must_revise and row.key in previous_rows:
-                    self._write_revision(previous_rows[row.key], row)
-        if end_frames:
-            self.refresh_matching("suppressed_until_frame > ?", min(end_frames))
+        totals = [total for _, total in sorted(sums.items()) if total]
+        changed_ends = [
+            change
+            for total in totals
+            for change in actions.update_suppression_ends(
+                database, self._band, total.label, total.is_hopping
+            )
+        ]
+        for total in totals:
+            found = actions.list_state_actions(database, total.label, total.is_hopping)
+            row = self._derive_row(total, found, previous_rows)
+            self._insert_row(row)
+            if must_revise and row.key in previous_rows:
+                self._write_revision(previous_rows[row.key], row)
+        for action, end_frame in changed_ends:
+            self._apply_suppression_end(action, end_frame)
+
+    def _apply_suppression_end(self, action: actions.StateAction, end_frame: int) -> None:
+        """Update the other incidents that the suppression covers now, or did until its end moved.
+
+        A suppressed incident gains no channels, so the grouping at its edges can change too.
+        """
+        assert action.end_frame
+        first_frame, last_frame = sorted((action.end_frame, end_frame))
+        self.refresh_matching("suppressed_until_frame >= ?", first_frame)
+        if end_frame > action.end_frame:
+            clause = "hold_end_frame > ? AND first_channel <= ? AND last_channel >= ?"
+            self.refresh_matching(clause, first_frame, action.last_channel, action.first_channel)
+        if not action.was_hopping:
+            channels = range(max(action.first_channel - 1, 0), action.last_channel + 2)
+            frames = range(max(first_frame, self._settings.final_frame), last_frame)
+            for frame in list_assignment_frames(self._database, channels, frames):
+                self._mark_dirty(range(frame, frame + 1))
 
     def _derive_row(
         self, total: Part, found: list[actions.StateAction], previous_rows: dict[Key, Incident]

@@ -17,7 +17,7 @@ from spectrum_watch.gateway.history.changes import Attachment
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.imported import ImportedId
 from spectrum_watch.gateway.history.incidents import ids
-from spectrum_watch.gateway.history.incidents.actions import Target, store_action
+from spectrum_watch.gateway.history.incidents.actions import Target, restore_durations, store_action
 from spectrum_watch.gateway.history.incidents.blocks import (
     BlockScheduler,
     Rerun,
@@ -51,6 +51,8 @@ class Head(msgspec.Struct, array_like=True):
     has_held_parts: bool = False
     """Whether a transmission with an id is stored as an incident until it is decided."""
     is_importing: bool = False
+    has_durations: bool = False
+    """Whether the stored actions have `duration_s`. Those of release 1.0.0 do not."""
 
 
 def read_head(database: sqlite3.Connection) -> Head | None:
@@ -65,13 +67,14 @@ class IncidentTracker:
         self._database, self._band = database, reader.configuration.band
         self._settings = read_settings(database, self._band)
         self._context = Context(database, self._band, regions, self._settings)
-        self._table = IncidentTable(database, self._settings)
         if not (head := read_head(database)):
             frame = reader.configuration.first_frame
             head = Head(start_block(get_block_start(frame), create_state(frame), []))
             write_block_state(database, head.block)
-        self._head, self._table.is_importing = head, head.is_importing
         self._scheduler = BlockScheduler(reader, self._context, head.rerun)
+        mark_dirty = self._scheduler.mark_dirty
+        self._table = IncidentTable(database, self._band, self._settings, mark_dirty)
+        self._head, self._table.is_importing = head, head.is_importing
         self._resume_pass(head.block)
 
     def save(self) -> None:
@@ -85,6 +88,13 @@ class IncidentTracker:
         self._table.start_record(record.frame)
         was_importing = self._head.is_importing
         self._head.is_importing = self._table.is_importing = is_imported
+        if not self._head.has_durations:
+            self._head.has_durations = True
+            restore_durations(self._database)
+            self._table.refresh_matching(
+                "label IN (SELECT label FROM incident_actions AS a CROSS JOIN incident_ids "
+                "USING (id_frame, id_number) WHERE a.end_frame IS NOT NULL)"
+            )
         if was_importing and not is_imported:  # Queue what the earlier release did not have.
             self._flush_parts()
             self._table.refresh_matching(
@@ -255,10 +265,9 @@ class IncidentTracker:
         open_channel = None if is_hopping else next(channels, None)
         target = Target(is_hopping, incident.totals.get_channel_range(), open_channel)
         time = self._band.format_time(frame)
-        saved = api.SavedIncidentAction(frame, time, author, action.action, action.note)
-        duration_s = action.duration_s
-        end_frame = frame + count_frames(self._band, duration_s) if duration_s else None
-        store_action(self._database, key, saved, end_frame, target)
+        fields = action.action, action.note, action.duration_s
+        saved = api.SavedIncidentAction(frame, time, author, *fields)
+        store_action(self._database, self._band, key, saved, target)
         self._table.refresh_rows([incident.label])
 
     def _find_label(self, key: Key, log_frame: int) -> int | None:
