@@ -128,7 +128,6 @@ class History:
             offset = record.frame - self.first_frame
             self.status[offset], self.listed[offset, list(record.channels)] = record.status, True
             self.is_partial[offset] = record.contributors[0][0] == 10
-        self.observed = self.listed | (self.status == Status.OK)[:, None]
         self.emissions = track_emissions(records)
         self.reader = build_index(log, directory)
 
@@ -152,10 +151,16 @@ class History:
 
     def check_counts(self, item, from_frame, to_frame, channels):
         listed = self.select(self.listed, from_frame, to_frame, channels)
-        observed = self.select(self.observed, from_frame, to_frame, channels)
+        status = self.select(self.status, from_frame, to_frame)[:, None]
         is_partial = self.select(self.is_partial, from_frame, to_frame)[:, None]
         assert item.partial_occupied_count == (listed & is_partial).sum()
-        listed, observed = listed & ~is_partial, observed & ~is_partial
+        is_unresolved = np.broadcast_to(status == Status.SATURATED, listed.shape)
+        assert item.unresolved_occupied_count == (listed & is_unresolved).sum()
+        assert item.unresolved_occupancy == (
+            listed[is_unresolved].mean() if is_unresolved.any() else None
+        )
+        observed = np.broadcast_to((status == Status.OK) & ~is_partial, listed.shape)
+        listed = listed & observed
         assert (item.occupied_count, item.observed_count) == (listed.sum(), observed.sum())
         assert item.occupancy == (listed.sum() / observed.sum() if observed.any() else None)
         assert item.coverage == observed.sum() / observed.size
@@ -202,7 +207,7 @@ def test_occupancy_equals_brute_force(history, data):
     if hourly.any():
         hour = report.busy_hour
         assert hour.from_frame == frames.start + minute_starts[hourly.argmax()]
-        assert hour.occupied_count == hourly.max()
+        assert hour.occupied_count + hour.unresolved_occupied_count == hourly.max()
         history.check_counts(hour, hour.from_frame, hour.to_frame, channels)
     else:
         assert report.busy_hour is None
@@ -228,8 +233,7 @@ def test_waterfall_equals_brute_force(history, data):
         assert grid.recovered_counts[row] == history.select(history.is_recovered, *edges).sum()
         assert grid.partial_counts[row] == history.select(history.is_partial, *edges).sum()
         listed = history.select(history.listed, *edges, channels).sum(axis=0)
-        observed = history.select(history.observed, *edges, channels).sum(axis=0)
-        shares = -(-255 * listed // np.maximum(observed, 1))
+        shares = -(-255 * listed // max(statuses[Status.OK] + statuses[Status.SATURATED], 1))
         width = grid.channels_per_column
         expected = [max(shares[start : start + width]) for start in range(0, len(shares), width)]
         assert cells[row].tolist() == expected

@@ -12,13 +12,18 @@ from spectrum_watch.api.selection import ChannelRange, Extent, Interval, Observa
 Verdict = Literal["active", "idle", "unknown"]
 
 
-class Occupancy(Struct, gc=False):
+class _UnresolvedListings(Struct, kw_only=True, gc=False):
+    unresolved_occupied_count: int = 0
+    unresolved_occupancy: float | None = None
+
+
+class Occupancy(_UnresolvedListings, gc=False):
     """Counts of samples, a sample being one channel in one frame.
 
-    A sample is observed if its map is resolved (see `Observation`) with every region covered, or
-    is unresolved and lists it.
+    A sample is observed if its map is resolved (see `Observation`) with every region covered.
     `occupancy` is occupied / observed, or null if none was observed; `coverage` is observed / all.
-    Resolved maps with an uncovered region are counted apart: `partial_occupancy` is a lower bound.
+    Resolved maps with an uncovered region are counted apart, and so are unresolved maps.
+    `partial_occupancy` and `unresolved_occupancy` are lower bounds, or null without such a map.
     """
 
     occupied_count: int
@@ -27,6 +32,9 @@ class Occupancy(Struct, gc=False):
     coverage: float
     partial_occupied_count: int
     partial_occupancy: float | None
+
+    def count_listings(self) -> int:
+        return self.occupied_count + self.partial_occupied_count + self.unresolved_occupied_count
 
 
 class PeriodOccupancy(Occupancy, gc=False):
@@ -107,9 +115,10 @@ class Activity(Struct):
 class Waterfall(Struct):
     """A grid with the oldest row first. Row `r` covers `[row_frames[r], row_frames[r + 1])`.
 
-    `cells` holds one byte per cell, row by row: the highest occupancy among the cell's channels,
-    times 255, rounded up. So 0 means that no map lists any of them, which shows them idle only
-    in the row's resolved maps that are not partial. `Observation` defines the counts and limits.
+    `cells` holds one byte per cell, row by row: the highest share of the row's maps that list one
+    of the cell's channels, times 255, rounded up. So 0 means that no map lists any of them, which
+    shows them idle only in the row's resolved maps that are not partial. In other maps the share is
+    a lower bound. `Observation` defines the counts and limits.
     """
 
     interval: Interval

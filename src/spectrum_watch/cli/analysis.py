@@ -168,9 +168,11 @@ def _print_reports(
 
 def _format_occupancy(item: Occupancy) -> str:
     text = format_percent(item.occupancy)
-    if item.partial_occupancy is None:
-        return text
-    return f"{text} ({format_percent(item.partial_occupancy)} in partial maps)"
+    if item.partial_occupancy is not None:
+        text += f" ({format_percent(item.partial_occupancy)} in partial maps)"
+    if item.unresolved_occupancy is not None:
+        text += f" (at least {format_percent(item.unresolved_occupancy)} in unresolved maps)"
+    return text
 
 
 def _print_emissions(items: Iterable[Emission]) -> int:
@@ -242,11 +244,16 @@ def _print_busiest_channels(reports: list[OccupancyReport], count: int) -> None:
     """A channel ranks by its higher occupancy, so one that has gone quiet is listed too."""
     pairs = sorted(
         zip(*(report.channels for report in reports), strict=True),
-        key=lambda pair: -max(item.occupancy or item.partial_occupancy or 0 for item in pair),
+        key=lambda pair: (
+            -max(
+                item.occupancy or item.partial_occupancy or item.unresolved_occupancy or 0
+                for item in pair
+            )
+        ),
     )
     rows = []
     for item, *others in pairs[:count]:
-        if not any(each.occupied_count + each.partial_occupied_count for each in (item, *others)):
+        if not any(each.count_listings() for each in (item, *others)):
             break
         row = [item.channel, format_megahertz(item.centre_hz)]
         row += [format_percent(item.coverage), _format_occupancy(item)]

@@ -1,6 +1,7 @@
 """Occupancy reports, and whether a frequency was active. Counts are summed, never ratios."""
 
 import sqlite3
+from typing import Any
 
 import numpy as np
 
@@ -20,8 +21,8 @@ from spectrum_watch.gateway.worker import LogReader
 ACTIVITY_EMISSION_COUNT = 20
 DETECTION_RULE = (
     "A channel is occupied in a frame if the frame's live or recovered map lists it. Frames "
-    "without a map, maps with an uncovered region, and the unlisted channels of saturated maps "
-    "that the covariance method did not resolve are unobserved and leave the ratio. "
+    "without a map, maps with an uncovered region, and saturated maps that the covariance "
+    "method did not resolve are unobserved and leave the ratio; their listings are counted apart. "
     "An emitter below the detection limit can be unlisted."
 )
 
@@ -51,9 +52,9 @@ def read_occupancy(
         minutes.list_periods(period_minutes),
         [
             api.ChannelOccupancy(
-                *_compute_shares(frame_counts + channel_listings, len(frames), 1),
-                channel,
-                band.start_hz + (channel + 0.5) * band.channel_width_hz,
+                **_compute_shares(frame_counts + channel_listings, len(frames), 1),
+                channel=channel,
+                centre_hz=band.start_hz + (channel + 0.5) * band.channel_width_hz,
             )
             for channel, channel_listings in zip(channels, listings, strict=True)
         ],
@@ -91,7 +92,7 @@ def read_activity(
     )
     verdict: api.Verdict = "unknown"
     if requested is not None or stale_s is None:  # A stale log does not describe the present.
-        if samples.occupied_count or samples.partial_occupied_count:
+        if samples.count_listings():
             verdict = "active"
         elif vector[counts.COVERED] == len(requested or frames):
             verdict = "idle"
@@ -160,26 +161,31 @@ class _Minutes:
         totals = (self._totals[end] - self._totals[first]).tolist()
         shares = _compute_shares(totals, len(frames), self._channel_count)
         start_time = self._band.format_time(frames.start)
-        return api.PeriodOccupancy(*shares, frames.start, frames.stop, start_time)
+        return api.PeriodOccupancy(
+            **shares, from_frame=frames.start, to_frame=frames.stop, from_time=start_time
+        )
 
 
-def _compute_shares(
-    totals: list[int], frame_count: int, channel_count: int
-) -> tuple[int, int, float | None, float, int, float | None]:
-    """Convert `total_channels` to the fields of `api.Occupancy`."""
-    covered_frames, _, partial_frames, in_covered, in_saturated, in_partial = totals
-    occupied_count = in_covered + in_saturated
-    observed_count = covered_frames * channel_count + in_saturated
-    return (
-        occupied_count,
-        observed_count,
-        occupied_count / observed_count if observed_count else None,
-        observed_count / (frame_count * channel_count),
-        in_partial,
-        in_partial / (partial_frames * channel_count) if partial_frames else None,
-    )
+def _compute_shares(totals: list[int], frame_count: int, channel_count: int) -> dict[str, Any]:
+    """Convert `total_channels` to the fields of `api.Occupancy`.
+
+    An unresolved map shows no channel idle, so its listings alone would inflate the occupancy.
+    """
+    covered, unresolved, partial, in_covered, in_unresolved, in_partial = totals
+    return {
+        "occupied_count": in_covered,
+        "observed_count": covered * channel_count,
+        "occupancy": in_covered / (covered * channel_count) if covered else None,
+        "coverage": covered / frame_count,
+        "partial_occupied_count": in_partial,
+        "partial_occupancy": in_partial / (partial * channel_count) if partial else None,
+        "unresolved_occupied_count": in_unresolved,
+        "unresolved_occupancy": (
+            in_unresolved / (unresolved * channel_count) if unresolved else None
+        ),
+    }
 
 
 def _describe_total(band: Band, vector: Vector, frames: range, channels: range) -> api.Occupancy:
     totals = counts.total_channels(band, vector, channels)
-    return api.Occupancy(*_compute_shares(totals, len(frames), len(channels)))
+    return api.Occupancy(**_compute_shares(totals, len(frames), len(channels)))

@@ -39,8 +39,8 @@ def read_waterfall(
     with open_snapshot(reader, edges[-1]) as database:
         for row, (vector, covariance_count) in _count_rows(reader, database, edges, duration_ms):
             listings = counts.split_listings(band, vector, channels)
-            samples = vector[counts.COVERED] + vector[counts.PARTIAL] + listings[counts.SATURATED]
-            shares = np.ceil(255 * listings.sum(axis=0) / np.maximum(samples, 1))
+            map_count = max(vector[: counts.GROUP_COUNT].sum(), 1)
+            shares = np.ceil(255 * listings.sum(axis=0) / map_count)
             cells[row] = np.maximum.reduceat(shares, column_starts)
             headers[row] = vector[: counts.HEADER_SIZE]
             covariance_counts[row] = covariance_count
