@@ -17,7 +17,7 @@ from spectrum_watch.gateway.history.database import compress
 from spectrum_watch.gateway.history.detector import Detector, Violation, create_checkpoint
 from spectrum_watch.gateway.history.imported import ImportedAlert, RecordFacts
 from spectrum_watch.gateway.history.incidents.tracker import IncidentTracker
-from spectrum_watch.gateway.history.level_indexer import index_levels
+from spectrum_watch.gateway.history.level_indexer import expire_sightings, index_levels
 from spectrum_watch.gateway.history.outage_replay import (
     ReplayContext,
     ReplayState,
@@ -94,6 +94,8 @@ class AlertIndexer:
         incidents.start_record(record, is_imported=facts is not None)
         for attachment in index_attachments(database, record) if record.attachments else ():
             incidents.add_attachment(record.frame, attachment)
+            if order := attachment.truncation:
+                expire_sightings(database, self._reader.configuration.band, order.before_frame)
         self._index_outage(record)
         area_violations, claims = (
             index_levels(self._reader, database, record) if record.levels else ([], [])

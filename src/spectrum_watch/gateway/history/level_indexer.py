@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from spectrum_watch.configuration import Band
 from spectrum_watch.formats.origins import Measured, locate_segment
 from spectrum_watch.gateway.errors import TruncatedError
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
@@ -51,7 +52,7 @@ class _ChannelState(msgspec.Struct, array_like=True):
     sightings: list[_Sighting]
     """The recent ones of the channel's latest violating transmission, oldest first."""
     is_latest: bool = True
-    """Whether the channel's latest report is the last of `sightings`."""
+    """Whether the channel's latest report is the last of `sightings`, and has not expired."""
 
 
 class _Finding(NamedTuple):
@@ -171,11 +172,32 @@ def _list_continued_sightings(
 def find_open_sighting(reader: LogReader, database: sqlite3.Connection, frames: range) -> int:
     """Return the first sighting in `frames` that can continue after them, or else their end."""
     end_frames = [frames.stop]
-    for channel, data in database.execute("SELECT channel, data FROM area_states").fetchall():
-        frame = decode_blob(data, _ChannelState).sightings[-1].end_frame
-        if frame in frames and _is_continuous(reader, database, channel, range(frame, frames.stop)):
+    recent_frame = frames.stop - REPEAT_WINDOW_COUNT * get_window_size(reader.configuration.band)
+    for channel, state in _read_states(database):
+        frame = state.sightings[-1].end_frame
+        if (
+            frame in frames
+            and (state.is_latest or frame >= recent_frame)
+            and _is_continuous(reader, database, channel, range(frame, frames.stop))
+        ):
             end_frames.append(frame)
     return min(end_frames)
+
+
+def expire_sightings(database: sqlite3.Connection, band: Band, before_frame: int) -> None:
+    """At a truncation order, keep old sightings that no report has followed from continuing.
+
+    Otherwise one would hold back every cut while its channel is unobserved or unmeasured.
+    """
+    recent_frame = before_frame - REPEAT_WINDOW_COUNT * get_window_size(band)
+    for channel, state in _read_states(database):
+        if state.is_latest and state.sightings[-1].end_frame < recent_frame:
+            _write_state(database, channel, _ChannelState(state.sightings, is_latest=False))
+
+
+def _read_states(database: sqlite3.Connection) -> list[tuple[int, _ChannelState]]:
+    rows = database.execute("SELECT channel, data FROM area_states")
+    return [(channel, decode_blob(data, _ChannelState)) for channel, data in rows]
 
 
 def _is_continuous(
