@@ -160,7 +160,7 @@ def test_cut_changes_no_area_incident_and_the_archive_has_the_positions(tmp_path
     extent, origins = LevelExtent([CHANNEL], range(first_frame, first_frame + 500)), []
     for item in replace(reader, read_segment=whole.read_segment), whole:
         with open_with_archive(item, extent.frames, has_levels=True) as database:
-            origins.append(OriginSearch(item, database).find_origin(extent))
+            origins.append(OriginSearch(item, database, uses_archive=True).find_origin(extent))
     assert origins[0] == origins[1] and origins[0].receivers
 
 

@@ -41,5 +41,6 @@ class Origin(Struct, gc=False):
     sample_count: int
     position: Position | None
     unknown_reason: (
-        Literal["not_measured", "too_few_receivers", "geometry", "no_single_source"] | None
+        Literal["not_measured", "archived", "too_few_receivers", "geometry", "no_single_source"]
+        | None
     )

@@ -21,6 +21,7 @@ LocateOption = Annotated[
 
 _UNKNOWN_REASONS = {
     "not_measured": "no levels are saved for it",
+    "archived": "its levels were archived and removed; its evidence bundle has them",
     "too_few_receivers": "too few receivers heard it",
     "geometry": "the receivers that heard it do not surround it",
     "no_single_source": "the levels do not fit one emitter",

@@ -62,6 +62,10 @@ class CorruptIndexError(UnavailableError):
     """The derived index is damaged, or belongs to another log, and must be rebuilt."""
 
 
+class IndexFailureError(UnavailableError):
+    """An operation on the index failed. Only `verify_index` can tell whether it is damaged."""
+
+
 class MalformedRecordError(UnavailableError):
     """The saved record of `frames` cannot be interpreted. The other records can."""
 

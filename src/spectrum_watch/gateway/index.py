@@ -8,7 +8,12 @@ from contextlib import suppress
 from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
 
-from spectrum_watch.gateway.errors import CorruptIndexError, LaggingIndexError, UnavailableError
+from spectrum_watch.gateway.errors import (
+    CorruptIndexError,
+    IndexFailureError,
+    LaggingIndexError,
+    UnavailableError,
+)
 from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.database import RetentionState, verify_index
 from spectrum_watch.gateway.history.imported import Migration
@@ -16,7 +21,7 @@ from spectrum_watch.gateway.history.indexer import NewAlerts, follow_log
 from spectrum_watch.gateway.log import LAG_TIMEOUT_S, Signal
 from spectrum_watch.gateway.pool import WorkerContext, WorkerPool
 from spectrum_watch.gateway.tasks import start_detached
-from spectrum_watch.gateway.worker import LogReader, run_index_job
+from spectrum_watch.gateway.worker import LogEnd, LogReader, RequestJob, run_index_job
 from spectrum_watch.protocol.records import FrameRanges
 
 RESTART_DELAY_S = 1.0
@@ -45,6 +50,7 @@ class Index:
         self._unrecovered: FrameRanges = ()
         self._log, self._migration = context.log, migration
         self._indexer_pool = WorkerPool(context, size=2)
+        self._scrub_request = asyncio.Event()
         self._task: asyncio.Future[tuple[None, None]] | None = None
 
     def start(self, must_rebuild: bool = False) -> None:
@@ -56,6 +62,10 @@ class Index:
         if self._task is not None:
             self._task.cancel()
         self._indexer_pool.close()
+
+    def get_log_end(self) -> LogEnd:
+        follower = self._log.follower
+        return LogEnd(follower.saved_end_frame, follower.is_serving(time.monotonic()))
 
     async def wait_for_end(self, end_frame: int) -> None:
         """Wait for the frames before `end_frame`, and for their recovered maps saved so far."""
@@ -84,19 +94,21 @@ class Index:
         *arguments: P.args,
         **_: P.kwargs,
     ) -> T:
-        """Run a job that needs the frames before `end_frame`. Damage starts a rebuild."""
+        """Run a job that needs the frames before `end_frame`. A failure starts a scrub."""
         await self.wait_for_end(end_frame)
-        task = self._task
-        call: Callable[[], Awaitable[T]] = partial(pool.call, run_index_job, job, *arguments)
+        log_end = self.get_log_end()
+        call: Callable[[], Awaitable[T]] = partial(
+            pool.call, run_index_job, RequestJob(job, log_end), *arguments
+        )
         try:
             try:
                 return await call()
             except LaggingIndexError:
-                await self.wait_for_end(self._log.follower.saved_end_frame)
+                await self.wait_for_end(log_end.frame)
                 return await call()
-        except CorruptIndexError as error:
-            if task is self._task:  # Otherwise another query has started the rebuild.
-                self._start_rebuild(error)
+        except IndexFailureError as error:
+            logger.warning("verifying the index, since a query failed: %s", error)
+            self._scrub_request.set()
             raise
 
     def _start_rebuild(self, error: CorruptIndexError) -> None:
@@ -107,7 +119,9 @@ class Index:
     async def _scrub_forever(self) -> None:
         duration_s = 0.0
         while True:
-            await asyncio.sleep(max(duration_s / SCRUB_TIME_SHARE, MIN_SCRUB_INTERVAL_S))
+            with suppress(TimeoutError):
+                interval_s = max(duration_s / SCRUB_TIME_SHARE, MIN_SCRUB_INTERVAL_S)
+                await asyncio.wait_for(self._scrub_request.wait(), interval_s)
             start_time = time.monotonic()
             try:
                 if self.end_frame:
@@ -116,6 +130,7 @@ class Index:
                 self._start_rebuild(error)
             except (UnavailableError, OSError) as error:
                 logger.warning("cannot verify the index: %s", error)
+            self._scrub_request.clear()
             duration_s = time.monotonic() - start_time
 
     def _add_alerts(self, log_frames: range, events: bytes) -> None:

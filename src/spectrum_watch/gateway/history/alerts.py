@@ -23,6 +23,7 @@ from spectrum_watch.gateway.history.database import (
     encode_blob,
     fetch_blob,
     open_snapshot,
+    require_current,
     require_rows,
 )
 from spectrum_watch.gateway.history.detector import Detector, Violation
@@ -58,6 +59,8 @@ def read_alerts(
     with open_snapshot(reader, frames.stop) as database:
         origins, limit = OriginSearch(reader, database), origin.limit_page(limit)
         origins.check_region(origin.region)
+        if is_replaying := _is_replaying(database, map_frames):
+            require_current(reader, database)
         found, next_key = _find_violations(reader, database, cursor, frames.stop, map_frames, limit)
         found = [row for row in found if origins.matches_region(origin, _get_extent(row[1]))]
         alerts = _describe_alerts(band, found)
@@ -70,7 +73,14 @@ def read_alerts(
             read_observation(reader, database, frames, stale_s),
         )
         page.observation.includes_unknown_regions = origins.has_unknown_regions
+        page.observation.depends_on_recovery = is_replaying
     return encode_json(page)
+
+
+def _is_replaying(database: sqlite3.Connection, frames: range) -> bool:
+    """Return whether a scheduled replay of recovered maps can still add alerts to `frames`."""
+    query = "SELECT 1 FROM replays WHERE frame < ? AND due_frame IS NOT NULL"
+    return bool(database.execute(query, (frames.stop,)).fetchone())
 
 
 def read_alert_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[bytes, Key]:

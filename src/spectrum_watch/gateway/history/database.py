@@ -1,4 +1,4 @@
-"""The index file (version 7): one SQLite database, which can be deleted at any time.
+"""The index file (version 8): one SQLite database, which can be deleted at any time.
 
 The log's snapshot has the same format, so a new version must convert it: see `snapshots`.
 
@@ -17,12 +17,13 @@ import zstandard
 
 from spectrum_watch.gateway.errors import (
     CorruptIndexError,
+    IndexFailureError,
     LaggingIndexError,
     TruncatedError,
     UnavailableError,
 )
 from spectrum_watch.gateway.history.checksums import find_damage, install_triggers
-from spectrum_watch.gateway.worker import LogReader
+from spectrum_watch.gateway.worker import LogEnd, LogReader
 from spectrum_watch.protocol.cuts import NO_CUT, SavedCut
 from spectrum_watch.protocol.records import FrameRanges
 
@@ -131,11 +132,7 @@ CREATE INDEX licence_changes ON changes (frame) WHERE licence_count IS NOT NULL;
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
-_DAMAGE_CODES = (
-    sqlite3.SQLITE_CORRUPT,
-    sqlite3.SQLITE_NOTADB,
-    sqlite3.SQLITE_ERROR,
-)
+_DAMAGE_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 
 T = TypeVar("T")
 
@@ -197,31 +194,50 @@ def delete_index(directory: Path) -> None:
 
 @contextmanager
 def open_writer(directory: Path) -> Iterator[sqlite3.Connection]:
-    with _detect_damage(), closing(sqlite3.connect(directory / FILE_NAME)) as database:
-        if database.execute("PRAGMA user_version").fetchone() == (0,):
-            database.executescript(_SCHEMA)
-        _check_version(database)
-        database.execute("PRAGMA synchronous = NORMAL")  # A power loss only moves `position` back.
-        database.execute("PRAGMA journal_size_limit = 67108864")
-        install_triggers(database)
-        yield database
+    try:
+        with _detect_damage(), closing(sqlite3.connect(directory / FILE_NAME)) as database:
+            if database.execute("PRAGMA user_version").fetchone() == (0,):
+                database.executescript(_SCHEMA)
+            _check_version(database)
+            # A power loss only moves `position` back.
+            database.execute("PRAGMA synchronous = NORMAL")
+            database.execute("PRAGMA journal_size_limit = 67108864")
+            install_triggers(database)
+            yield database
+    except IndexFailureError:
+        _verify_file(directory)
+        raise
 
 
 @contextmanager
 def open_snapshot(reader: LogReader, end_frame: int) -> Iterator[sqlite3.Connection]:
-    """Open a consistent view that covers every frame before `end_frame`."""
-    with _open_reader(reader.data_directory) as database:
-        position = read_position(database)
-        if position is None or position.end_frame < end_frame:
-            raise UnavailableError("this gateway's index is being rebuilt")
-        yield database
+    """Open a consistent view of every frame before `end_frame`, with its recovered map.
+
+    Damage raises `IndexFailureError`, since no read may have the index deleted by itself.
+    """
+    try:
+        with _open_reader(reader.data_directory) as database:
+            position = read_position(database)
+            if position is None or position.end_frame < end_frame:
+                raise UnavailableError("this gateway's index is being rebuilt")
+            if reader.request_end and any(start < end_frame for start, _ in position.unrecovered):
+                require_current(reader, database)
+            yield database
+    except CorruptIndexError as error:
+        raise IndexFailureError(str(error)) from None
 
 
 def require_current(reader: LogReader, database: sqlite3.Connection) -> None:
-    """Fail if the index lags, for an answer that depends on the frames after its end."""
+    """For an answer that later records can change: fail unless the index had the log's end."""
     position, period_ms = read_position(database), reader.configuration.band.frame_period_ms
     assert position is not None
-    if (count := reader.get_end_frame() - position.end_frame) > 1 + MAX_LAG_MS // period_ms:
+    log_end = reader.request_end or LogEnd(reader.get_end_frame(), is_current=True)
+    if not log_end.is_current:
+        raise UnavailableError(
+            "the answer depends on later frames, and this gateway reaches no serving holder that "
+            "knows where the log ends"
+        )
+    if (count := log_end.frame - position.end_frame) > 1 + MAX_LAG_MS // period_ms:
         raise LaggingIndexError(f"this gateway's index is {count} frames short of the answer's end")
 
 
@@ -234,14 +250,22 @@ def require_rows(database: sqlite3.Connection, frame: int) -> None:
 
 def verify_index(reader: LogReader) -> None:
     """Raise `CorruptIndexError` if any part of the file is damaged."""
-    with _open_reader(reader.data_directory) as database:
-        _check_version(database)
-        query = "SELECT name, CAST(sql AS BLOB) FROM sqlite_master"
-        with closing(sqlite3.connect(":memory:")) as empty:
-            if list(empty.executescript(_SCHEMA).execute(query)) != list(database.execute(query)):
+    _verify_file(reader.data_directory)
+
+
+def _verify_file(directory: Path) -> None:
+    try:
+        with _open_reader(directory) as database:
+            _check_version(database)
+            query = "SELECT name, CAST(sql AS BLOB) FROM sqlite_master"
+            with closing(sqlite3.connect(":memory:")) as empty:
+                expected_schema = list(empty.executescript(_SCHEMA).execute(query))
+            if list(database.execute(query)) != expected_schema:
                 raise CorruptIndexError("the index is damaged: its schema has changed")
-        if damage := find_damage(database):
-            raise CorruptIndexError(f"the index is damaged: {damage}")
+            if damage := find_damage(database):
+                raise CorruptIndexError(f"the index is damaged: {damage}")
+    except IndexFailureError as error:  # These statements succeed on every intact file.
+        raise CorruptIndexError(f"the index is damaged: {error}") from None
 
 
 def _check_version(database: sqlite3.Connection) -> None:
@@ -266,8 +290,11 @@ def _detect_damage() -> Iterator[None]:
         yield
     except sqlite3.DatabaseError as error:
         # Text that is not UTF-8 gives an error without a code.
-        if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in _DAMAGE_CODES:
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
+        if code in _DAMAGE_CODES:
             raise CorruptIndexError(f"the index is damaged: {error}") from None
+        if code == sqlite3.SQLITE_ERROR:
+            raise IndexFailureError(f"a statement on the index failed: {error}") from None
         raise UnavailableError(f"cannot use the index: {error}") from None
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise CorruptIndexError(f"the index is damaged: {error}") from None

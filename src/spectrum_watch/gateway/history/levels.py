@@ -77,11 +77,19 @@ def read_origin(reader: LogReader, frames: range, channels: range) -> bytes:
 class OriginSearch:
     """Uses the latest MAX_REPORT_COUNT reports on the transmissions of a `LevelExtent`."""
 
-    def __init__(self, reader: LogReader, database: sqlite3.Connection) -> None:
+    def __init__(
+        self, reader: LogReader, database: sqlite3.Connection, *, uses_archive: bool = False
+    ) -> None:
+        """With `uses_archive`, `database` must have the rows of archived reports too."""
         self._reader, self._database = reader, database
         self._get_sites = lru_cache(maxsize=4)(read_site_history(database).list_sites)
         position = read_position(database)
         self._end_frame = position.end_frame if position else 0
+        self._stored_frame = 0
+        """Earlier reports are removed from the log, whether or not their rows are deleted yet."""
+        if position and not uses_archive:
+            retention = position.retention
+            self._stored_frame = max(retention.cut.start_frame, retention.pruned_frame)
         self._get_report = cache(self._read_report)
         self.has_unknown_regions = False
         """Whether `find_listed_origin` has described an item whose region is unknown."""
@@ -92,6 +100,8 @@ class OriginSearch:
 
     def find_origin(self, extent: LevelExtent) -> api.Origin:
         rows, measured = self._find_rows(extent), []
+        if not rows and extent.frames.start < self._stored_frame:
+            return api.Origin([], None, 0, None, "archived")
         sites = self._get_sites(rows[0].site_frame) if rows else []
         for row in rows:
             report = self._get_report(row.log_frame)
@@ -121,20 +131,23 @@ class OriginSearch:
         return sorted({row.log_frame for row in self._find_rows(extent)})
 
     def _find_rows(self, extent: LevelExtent) -> Sequence[_Row]:
-        """Return the segments, from the most samples to the fewest."""
+        """Return the segments, from the most samples to the fewest.
+
+        A report can follow the extent, but not a change of sites that follows it.
+        """
         channels, frames, length_limit, omits_licensed = extent
         margin = (REFRESH_WINDOW_COUNT + 1) * get_window_size(self._reader.configuration.band)
         self._check_complete(frames.stop + 3 * margin)
-        bounds = frames.start, frames.stop + margin, frames.stop, length_limit, omits_licensed
+        bounds = max(frames.start, self._stored_frame - 1), frames.stop + margin, frames.stop
         rows = [
             _Row(*row)
             for channel in channels
             for row in self._database.execute(
                 "SELECT log_frame, number, sample_count, strongest_id, site_frame "
-                "FROM level_segments WHERE channel = ? AND end_frame > ? AND end_frame <= ? "
-                "AND start_frame < ? AND end_frame - start_frame < ? AND NOT (? AND is_licensed) "
-                "ORDER BY end_frame DESC LIMIT ?",
-                (channel, *bounds, MAX_REPORT_COUNT),
+                "FROM level_segments WHERE channel = ?1 AND end_frame > ?2 AND end_frame <= ?3 "
+                "AND start_frame < ?4 AND site_frame < ?4 AND end_frame - start_frame < ?5 "
+                "AND NOT (?6 AND is_licensed) ORDER BY end_frame DESC LIMIT ?7",
+                (channel, *bounds, length_limit, omits_licensed, MAX_REPORT_COUNT),
             )
         ]
         latest = sorted({row.log_frame for row in rows})[-MAX_REPORT_COUNT:]

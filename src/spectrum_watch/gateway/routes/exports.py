@@ -12,6 +12,7 @@ from spectrum_watch.gateway.evidence import generate_evidence
 from spectrum_watch.gateway.routes.evidence import CurrentAuthor
 from spectrum_watch.gateway.routes.parameters import END_OF_LOG, IntervalParameters, refuse_future
 from spectrum_watch.gateway.routes.responses import ChunkedResponse
+from spectrum_watch.gateway.worker import RequestJob
 
 FILE_TYPES: dict[ExportFormat, tuple[str, str]] = {
     "csv": ("text/csv", "csv"),
@@ -52,8 +53,9 @@ async def export_maps(
     media_type, extension = FILE_TYPES[export_format]
     file_name = f"maps-{frames.start}-{frames.stop}.{extension}"
     headers = {"content-disposition": f'attachment; filename="{file_name}"'}
+    exporter, log_end = gateway.exporter, gateway.index.get_log_end()
     if export_format == "evidence":
-        chunks = gateway.exporter.generate_bundle(generate_evidence, author, frames)
+        chunks = exporter.generate_bundle(RequestJob(generate_evidence, log_end), author, frames)
     else:
-        chunks = gateway.exporter.generate_file(export_format, frames, query.recovered)
+        chunks = exporter.generate_file(export_format, frames, query.recovered, log_end)
     return ChunkedResponse(chunks, media_type, headers)

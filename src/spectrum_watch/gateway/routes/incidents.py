@@ -22,7 +22,7 @@ from spectrum_watch.gateway.routes.parameters import (
     read_json,
     refuse_parameters,
 )
-from spectrum_watch.gateway.routes.queries import count_frames, get_staleness, run_query
+from spectrum_watch.gateway.routes.queries import count_frames, get_log_staleness, run_query
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.gateway.worker import LogReader
 
@@ -56,7 +56,6 @@ async def get_incidents(
     gateway.log.require_holder()  # Any later record can change an incident.
     requested = query.get_frames(gateway.log.configuration.band)  # Incidents outlive their maps.
     frames = await clip_to_log(gateway.log, requested)
-    stale_s = get_staleness(gateway, requested.stop, frames.stop)
     selection = incidents.IncidentQuery(
         frames=frames,
         channels=channels,
@@ -71,7 +70,8 @@ async def get_incidents(
         origin=query.get_origin_query(),
     )
     end_frame = gateway.log.follower.saved_end_frame
-    return await run_query(gateway, end_frame, incidents.read_incidents, selection, stale_s)
+    arguments = selection, get_log_staleness(gateway), requested.stop > frames.stop
+    return await run_query(gateway, end_frame, incidents.read_incidents, *arguments)
 
 
 @router.get(

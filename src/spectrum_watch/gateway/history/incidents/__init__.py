@@ -15,6 +15,7 @@ See journal/decisions/enforcement/incidents-are-recomputed.md.
 
 from spectrum_watch.gateway.history.incidents.queries import (
     IncidentQuery,
+    describe_incidents,
     find_incident,
     list_undelivered,
     load_incident,
@@ -25,6 +26,7 @@ from spectrum_watch.gateway.history.incidents.queries import (
 
 __all__ = [
     "IncidentQuery",
+    "describe_incidents",
     "find_incident",
     "list_undelivered",
     "load_incident",

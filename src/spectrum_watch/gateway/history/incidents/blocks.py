@@ -74,9 +74,9 @@ def find_block(database: sqlite3.Connection, frame: int) -> tuple[int, int]:
     return row
 
 
-def is_regrouping(database: sqlite3.Connection, frame: int | None = None) -> bool:
-    """Return whether a rerun is due or staged, if `frame` is given only for that frame's block."""
-    bounds = (0, FRAME_LIMIT) if frame is None else (get_block_start(frame), frame)
+def is_regrouping(database: sqlite3.Connection, frames: range = range(FRAME_LIMIT)) -> bool:
+    """Return whether a rerun is due or staged for a block that holds one of `frames`."""
+    bounds = get_block_start(frames.start), frames[-1]
     query = (
         "SELECT 1 FROM dirty_frames WHERE end_frame > :first AND start_frame <= :last UNION ALL "
         "SELECT 1 FROM staged_blocks WHERE frame BETWEEN :first AND :last LIMIT 1"

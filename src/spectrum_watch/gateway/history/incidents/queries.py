@@ -64,25 +64,28 @@ class IncidentQuery:
     origin: OriginQuery = ANY_ORIGIN
 
 
-def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | None = None) -> bytes:
+def read_incidents(
+    reader: LogReader,
+    query: IncidentQuery,
+    log_stale_s: float | None = None,
+    is_open_ended: bool = False,
+) -> bytes:
+    """`log_stale_s` applies if the interval `is_open_ended`, or an incident of it is ongoing."""
     band, frames = reader.configuration.band, query.frames
     with open_snapshot(reader, frames.stop) as database:
-        origins = OriginSearch(reader, database)
+        origins, end_frame = OriginSearch(reader, database), _get_end_frame(database)
         origins.check_region(query.origin.region)
-
-        def matches_region(data: bytes) -> bool:
-            return origins.matches_region(query.origin, select_levels(band, decode_incident(data)))
-
-        def uses_channels(data: bytes) -> bool:
-            return any(item in query.channels for item in decode_incident(data).totals.channels)
-
-        database.create_function("uses_channels", 1, uses_channels)
-        database.create_function("matches_region", 1, matches_region)
-        clause, values = _build_filter(query, _get_end_frame(database))
+        clause, values = _build_filter(query, end_frame)
+        excluded_labels = _find_excluded(database, band, origins, query, clause, values)
+        database.create_function("is_excluded", 1, excluded_labels.__contains__)
+        clause += " AND NOT is_excluded(label)" if excluded_labels else ""
         statement = f"SELECT count(*) FROM incidents WHERE {clause}"
         (total_count,) = database.execute(statement, values).fetchone()
         rows, next_cursor = _select_page(database, query, clause, values)
-        found = _describe_incidents(database, band, rows)
+        statement = "SELECT 1 FROM incidents WHERE hold_end_frame > ? AND start_frame < ?"
+        has_ongoing = database.execute(statement, (end_frame, frames.stop)).fetchone()
+        stale_s = log_stale_s if is_open_ended or has_ongoing else None
+        found = describe_incidents(database, band, rows)
         for item, row in zip(found, rows, strict=True):
             item.origin = origins.find_listed_origin(query.origin, select_levels(band, row))
         has_licences = database.execute("SELECT 1 FROM changes WHERE licence_count IS NOT NULL")
@@ -98,6 +101,31 @@ def read_incidents(reader: LogReader, query: IncidentQuery, stale_s: float | Non
         )
         page.observation.includes_unknown_regions = origins.has_unknown_regions
     return encode_json(page)
+
+
+def _find_excluded(
+    database: sqlite3.Connection,
+    band: Band,
+    origins: OriginSearch,
+    query: IncidentQuery,
+    clause: str,
+    values: list[object],
+) -> set[int]:
+    """Return the labels of the rows that match `clause`, but not the channels or the region.
+
+    This is no SQL function, since SQLite would replace its exceptions by a generic error.
+    """
+    channels = query.channels
+    if query.origin.region is None:
+        clause += " AND first_channel < ? AND last_channel >= ?"
+        values = [*values, channels.start, channels.stop]
+    rows = database.execute(f"SELECT data FROM incidents WHERE {clause}", values)
+    return {
+        item.label
+        for item in (decode_incident(data) for (data,) in rows)
+        if not any(channel in channels for channel in item.totals.channels)
+        or not origins.matches_region(query.origin, select_levels(band, item))
+    }
 
 
 def _select_page(
@@ -152,7 +180,7 @@ def find_incident(reader: LogReader, incident_id: str, end_frame: int) -> api.In
             if violation
             else load_incident(database, incident_id)
         )
-        (incident,) = _describe_incidents(database, band, [row])
+        (incident,) = describe_incidents(database, band, [row])
         incident.origin = OriginSearch(reader, database).find_origin(select_levels(band, row))
         return incident
 
@@ -177,7 +205,7 @@ def _locate_alert(database: sqlite3.Connection, band: Band, violation: Violation
     frame = violation.outside_area.first_frame if violation.outside_area else violation.frame
     channel, head = violation.unlicensed_channels[0], read_head(database)
     is_held = head and any(item.holds_anchor(channel, frame) for item in head.block.state.hops.held)
-    if not (is_held or is_regrouping(database, frame)):
+    if not (is_held or is_regrouping(database, range(frame, frame + 1))):
         label = ids.locate_anchor(
             database, read_settings(database, band), ids.Anchor(channel, frame)
         )
@@ -197,7 +225,7 @@ def list_undelivered(
             "ORDER BY delivery_frame, delivery_number LIMIT ?"
         )
         rows = select_incidents(database, clause, *key, limit)
-        found = _describe_incidents(database, reader.configuration.band, rows)
+        found = describe_incidents(database, reader.configuration.band, rows)
         return [(row.delivery_key, item) for row, item in zip(rows, found, strict=True)]
 
 
@@ -210,13 +238,9 @@ def _build_filter(query: IncidentQuery, end_frame: int) -> tuple[str, list[objec
     )
     values: list[object] = [frames.start, frames.stop, frames.start, end_frame]
     values += [channels.stop, channels.start, query.min_frame_count, query.min_score, *query.states]
-    clause += " AND (first_channel >= ? OR last_channel < ? OR uses_channels(data))"
-    values += [channels.start, channels.stop]
     if query.ongoing is not None:
         clause += " AND (hold_end_frame > ?) = ?"
         values += [end_frame, query.ongoing]
-    if query.origin.region is not None:
-        clause += " AND matches_region(data)"
     return clause, values
 
 
@@ -243,7 +267,7 @@ def load_incident(database: sqlite3.Connection, incident_id: str) -> Incident:
     return incident
 
 
-def _describe_incidents(
+def describe_incidents(
     database: sqlite3.Connection, band: Band, rows: list[Incident]
 ) -> list[api.Incident]:
     end_frame = _get_end_frame(database)
@@ -269,6 +293,7 @@ def _describe_incidents(
             hop_channel_count=len(total.channels) if item.is_hopping else 0,
             end_uncertain=total.is_end_uncertain,
             single_receiver=rests_on_one_receiver(total.peak_supporter_count),
+            outside_licence_area=total.is_outside_area,
         )
         for item in rows
         for total in [item.totals]

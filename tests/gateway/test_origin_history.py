@@ -1,0 +1,86 @@
+"""What later site changes and cuts do to positions, and what positions do to cuts."""
+
+import json
+
+import pytest
+
+from spectrum_watch import api
+from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.incidents import find_incident
+from spectrum_watch.gateway.history.levels import read_origin
+from spectrum_watch.protocol.records import Status
+from tests.gateway.mock_cluster import FIRST_FRAME
+from tests.gateway.test_history import build_index
+from tests.gateway.test_licence_areas import LOCAL, NATIONAL, add_window, create_log
+from tests.gateway.test_origins import LOCATIONS
+from tests.gateway.test_recovery_order import list_incidents
+from tests.gateway.test_snapshots import check_answers, create_truncated_reader, truncate_log
+
+
+def add_carrier_window(log):
+    add_window(log, range(101), [(FIRST_FRAME + 1 - log.end_frame, 100)])
+
+
+@pytest.mark.parametrize("delay_count", [0, 1, 4])
+def test_site_change_after_an_interval_does_not_move_its_position(tmp_path, delay_count):
+    log = create_log()
+    add_carrier_window(log)
+    frames = range(FIRST_FRAME, log.end_frame)
+    expected = json.loads(read_origin(build_index(log, tmp_path), frames, range(64)))["position"]
+    for _ in range(delay_count):
+        add_carrier_window(log)
+    entries = [
+        api.SiteEntry(number, latitude=latitude, longitude=longitude + 0.5)
+        for number, (latitude, longitude, _) in enumerate(LOCATIONS)
+    ]
+    log.append([5], attachments=[encode_attachment(site_change=api.SiteChange(entries))])
+    for _ in range(6):
+        add_carrier_window(log)
+    reader = build_index(log, tmp_path)
+    assert json.loads(read_origin(reader, frames, range(64)))["position"] == expected
+    latest = json.loads(read_origin(reader, range(FIRST_FRAME, log.end_frame), range(64)))
+    assert latest["position"]["longitude"] == pytest.approx(expected["longitude"] + 0.5, abs=0.01)
+
+
+def test_incident_before_a_cut_has_an_archived_position(tmp_path):
+    log = create_log()
+    add_carrier_window(log)
+    for _ in range(6000):
+        log.append()
+    log.append([7])
+    reader = create_truncated_reader(log, tmp_path)
+    truncate_log(log, reader, log.end_frame - 100)
+    origins = [find_incident(reader, item["id"], 0).origin for item in list_incidents(reader)]
+    assert [item.unknown_reason for item in origins] == ["archived", "not_measured"]
+
+
+def test_sighting_of_a_carrier_that_is_covered_now_does_not_hold_back_a_cut(tmp_path):
+    log = create_log(LOCAL)
+    add_carrier_window(log)
+    log.append([5], attachments=[encode_attachment(licences=[NATIONAL])])
+    for _ in range(80):
+        add_carrier_window(log)
+    reader, frame = create_truncated_reader(log, tmp_path / "pruned"), log.end_frame - 100
+    assert truncate_log(log, reader, frame) > frame - 2500
+    log.append([5], attachments=[encode_attachment(licences=[LOCAL])])
+    add_carrier_window(log)
+    check_answers(log, reader, frame, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"channels": [5]}, {"status": Status.SATURATED}, {"offline_count": 38}],
+    ids=["unmeasured", "jammed", "uncovered"],
+)
+def test_sighting_that_no_report_follows_holds_back_only_one_cut(tmp_path, fields):
+    log = create_log(LOCAL)
+    add_carrier_window(log)
+    reader = create_truncated_reader(log, tmp_path / "pruned")
+    for _ in range(2):
+        for _ in range(4000):
+            log.append(**fields)
+        frame = log.end_frame - 100
+        start_frame = truncate_log(log, reader, frame)
+    assert start_frame > frame - 2500
+    add_carrier_window(log)
+    check_answers(log, reader, frame, tmp_path)
