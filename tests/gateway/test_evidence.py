@@ -6,11 +6,17 @@ from datetime import UTC, datetime, timedelta
 from spectrum_watch.api import Licence
 from spectrum_watch.cluster.certificates import issue_certificates
 from spectrum_watch.formats.evidence import verify_bundle
+from spectrum_watch.gateway.evidence import Author
 from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.incident_evidence import generate_incident_evidence
 from spectrum_watch.protocol.checkpoints import MAX_CHECKPOINT_DISTANCE
 from spectrum_watch.protocol.records import Status
+from tests.gateway import test_licence_areas as areas
 from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, create_record
+from tests.gateway.test_history import build_index
 from tests.gateway.test_http import create_client, get_when_available
+from tests.gateway.test_incident_rules import add_action, add_frames
+from tests.gateway.test_recovery_order import RecoveringLog, list_incidents
 from tests.live_cluster import run_command
 
 
@@ -82,3 +88,54 @@ def test_gateway_with_an_expired_certificate_exports_no_bundle(tmp_path, monkeyp
         result = run_command("export", path, *interval, "--url", mock.urls[0], check=False)
     assert "gateway-0 cannot sign" in result.stderr
     assert result.returncode and not path.exists()
+
+
+def export_manifest(log, directory, incident):
+    reader, author = build_index(log, directory), Author("", directory / "no-key.pem", False)
+    chunks = generate_incident_evidence(reader, author, incident["id"], log.end_frame)
+    return json.loads(b"".join(chunks).splitlines()[0])
+
+
+def test_bundle_of_a_hopper_has_only_the_licences_of_its_channels(tmp_path):
+    """Each odd channel is licensed. Channel 40 gets a licence after its hop."""
+    licences = [
+        Licence(str(item), "A", item * 1e6, (item + 1) * 1e6) for item in range(101, 164, 2)
+    ]
+    log = RecoveringLog()
+    add_frames(log, 1, attachments=[encode_attachment(licences=licences)])
+    for channel in range(0, 64, 2):
+        table = [*licences, Licence("late", "B", 140.2e6, 140.3e6)]
+        add_frames(
+            log, 1, [channel], attachments=[encode_attachment(licences=table)] * (channel == 50)
+        )
+    add_frames(log, 300)
+    (hopper,) = [
+        item for item in list_incidents(build_index(log, tmp_path)) if item["hop_channel_count"]
+    ]
+    manifest = export_manifest(log, tmp_path, hopper)
+    assert manifest["incident"]["channels"] == list(range(16, 64, 2))
+    assert [item["id"] for item in manifest["licences"]] == ["late"]
+    assert "24 channels within 116.000 to 163.000 MHz" in manifest["description"][0]
+
+
+def test_bundle_says_what_can_still_change_and_omits_the_officers_actions(tmp_path):
+    log = RecoveringLog()
+    add_frames(log, 5, [9])
+    add_frames(log, 5, [9], is_outage=True)
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    add_action(log, incident["id"], "suppress", [9], note="informant")
+    manifest = export_manifest(log, tmp_path, incident)
+    assert "informant" not in str(manifest) and "suppress" not in str(manifest)
+    caveats = "ongoing at the export", "still being recovered"
+    assert all(text in str(manifest["description"]) for text in caveats)
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 100)
+    assert not any(text in str(export_manifest(log, tmp_path, incident)) for text in caveats)
+
+
+def test_area_incident_and_its_bundle_say_that_it_is_outside_the_area(tmp_path):
+    log = areas.create_log(areas.LOCAL)
+    areas.add_window(log, range(100), [(0, 100)])
+    (incident,) = list_incidents(build_index(log, tmp_path))
+    assert incident["outside_licence_area"]
+    assert "outside the area" in export_manifest(log, tmp_path, incident)["description"][-1]

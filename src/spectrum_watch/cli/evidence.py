@@ -1,12 +1,19 @@
 """The part of `verify` that checks an evidence bundle."""
 
+from contextlib import closing
 from pathlib import Path
 
+import httpx
+import msgspec
+
 from spectrum_watch.cli.options import error_console, print_json
+from spectrum_watch.cli.queries import QUERY_TIMEOUT_S
 from spectrum_watch.cli.tables import describe_detection_limit, format_ids, replace_unprintable
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.errors import InputError
-from spectrum_watch.formats.evidence import Bundle, Manifest, verify_bundle
+from spectrum_watch.formats.evidence import Bundle, Manifest, RecordLine, verify_bundle
+from spectrum_watch.formats.log_range import Entry
+from spectrum_watch.protocol.redactions import redact_record
 from spectrum_watch.signatures import Authority
 
 _MAP_PREFIX = b'{"frame":'
@@ -54,6 +61,7 @@ def report_bundle(
                 "unsigned_frames": [(span.start, span.stop) for span in bundle.unsigned_frames],
                 "single_receiver_counts": dict(bundle.single_receiver_counts),
                 "detection_limit_db": bundle.detection_limit_db,
+                "redacted_count": bundle.redacted_count,
                 "compared": is_compared,
             }
         )
@@ -81,6 +89,8 @@ def _print_verdict(bundle: Bundle, *, is_compared: bool) -> None:
             f"{channels.total():,} listings rest on one receiver, and can be a spur of its radio: "
             f"channels {format_ids(channels)}."
         )
+    if count := bundle.redacted_count:
+        print(f"Records whose administrative changes are withheld: {count:,}.")
     if is_compared:
         print("The service has the same hash, cluster id and band.")
     if bundle.signed_by:
@@ -126,6 +136,8 @@ def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> bool:
                 f"the bundle's hash of frame {frame} differs from the service's"
                 + (cause if is_authentic else "")
             )
+    for entry in bundle.unproven_redactions:
+        _compare_redacted(entry, subscriber)
     if bundle.signed_by:
         return True  # The signature covers the locations, which may have been corrected since.
     expected = [(site.latitude, site.longitude, site.region) for site in manifest.receivers]
@@ -138,6 +150,22 @@ def _compare_with_service(bundle: Bundle, subscriber: Subscriber) -> bool:
                 f"the bundle's location of receiver {number} differs from the service's"
             )
     return True
+
+
+def _compare_redacted(entry: Entry, subscriber: Subscriber) -> None:
+    """Compare the record and the hashes on both sides, since the chain does not link them."""
+    frame = entry.record.frame
+    request = "GET", "/v1/exports/evidence", {"from_frame": frame, "to_frame": frame + 1}
+    with closing(subscriber.open_response(*request, timeout_s=QUERY_TIMEOUT_S)) as response:
+        try:
+            lines = response.read().split(b"\n", 2)
+        except httpx.TransportError as error:
+            raise ConnectionError(f"cannot fetch frame {frame}: {error}") from None
+    previous_hash = msgspec.json.decode(lines[0], type=Manifest).previous_hash
+    line = msgspec.json.decode(lines[1], type=RecordLine)
+    expected = entry.previous_hash.hex(), entry.data, entry.hash.hex()
+    if (previous_hash, redact_record(line.record), line.hash) != expected:
+        raise InputError(f"the bundle's records up to frame {frame} differ from the service's")
 
 
 def _fetch_sites(subscriber: Subscriber, frame: int | None) -> list[tuple[object, ...]]:

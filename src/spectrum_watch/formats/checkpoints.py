@@ -1,6 +1,7 @@
 """Checkpoints as the API shows them, and their verification."""
 
 from collections import deque
+from collections.abc import Iterable
 from datetime import UTC, datetime
 
 from spectrum_watch import api
@@ -14,6 +15,7 @@ from spectrum_watch.protocol.checkpoints import (
     decode_checkpoint,
     format_statement,
 )
+from spectrum_watch.protocol.redactions import RedactionSignature, format_redaction_statement
 from spectrum_watch.signatures import Authority
 
 
@@ -33,19 +35,26 @@ def describe_checkpoint(
 
 def verify_checkpoint(authority: Authority, genesis_hash: bytes, checkpoint: Checkpoint) -> None:
     """Raise `InputError` unless a majority of the holders has signed `checkpoint`."""
+    signed = [
+        (_get_statement(genesis_hash, checkpoint, item), item) for item in checkpoint.signatures
+    ]
+    _verify_majority(authority, signed, f"the checkpoint before frame {checkpoint.to_frame}")
+
+
+def _verify_majority(
+    authority: Authority,
+    signed: Iterable[tuple[str, HolderSignature | RedactionSignature]],
+    subject: str,
+) -> None:
     holder_counts = {}
-    for item in checkpoint.signatures:
-        text = _get_statement(genesis_hash, checkpoint, item)
+    for text, item in signed:
         signed_at = datetime.fromtimestamp(item.unix_time, UTC)
         name, count = authority.identify_signer(text, item.signature, item.certificate, signed_at)
         if count is None:
             raise InputError(f"the certificate of {name} does not permit signing checkpoints")
         holder_counts[name] = count
     if 2 * len(holder_counts) <= (holder_count := max(holder_counts.values())):
-        raise InputError(
-            f"only {len(holder_counts)} of {holder_count} holders signed the checkpoint "
-            f"before frame {checkpoint.to_frame}"
-        )
+        raise InputError(f"only {len(holder_counts)} of {holder_count} holders signed {subject}")
 
 
 class CheckpointAudit:
@@ -61,6 +70,22 @@ class CheckpointAudit:
     def add_entry(self, entry: Entry) -> None:
         self._positions.appendleft((entry.record.end_frame, entry.hash))
         self.add_checkpoint(entry.record.checkpoint, is_required=False)
+
+    def add_redaction(self, entry: Entry, signatures: list[RedactionSignature]) -> bool:
+        """Return whether the holders vouch for the `hash` of the added, redacted `entry`.
+
+        Otherwise no later checkpoint covers it, or the records before it.
+        """
+        if self._authority is None or not signatures:
+            self._gaps.append(range(self._audited_end_frame, entry.record.end_frame))
+            self._audited_end_frame = entry.record.end_frame
+            return False
+        hashed = entry.previous_hash, entry.data, entry.hash
+        signed = [
+            (format_redaction_statement(*hashed, item.unix_time), item) for item in signatures
+        ]
+        _verify_majority(self._authority, signed, f"the redaction of frame {entry.record.frame}")
+        return True
 
     def add_checkpoint(self, data: bytes, *, is_required: bool = True) -> None:
         """Unless it `is_required`, one with invalid signatures merely covers no frame."""

@@ -1,11 +1,12 @@
-"""The evidence bundle (version 4): JSON Lines with a manifest, the log's records, and a summary.
+"""The evidence bundle (version 5): JSON Lines with a manifest, the log's records, and a summary.
 
 Every byte is a function of the manifest and the raw records, and the summary holds a checksum of
 all that precedes it. Verification writes the bundle again from those inputs and compares the bytes.
 The holders' checkpoints vouch for the records, and the gateway's signature of the checksum vouches
 for the rest. A version 1 bundle has neither, and lacks the fields that have defaults.
 Version 3 adds each map's `detection_limit_db`, and version 4 the `method` of a covariance map.
-A bundle of frames without such a map has version 3, which earlier releases can verify.
+Version 5 can have redacted records, whose `hash` is an input too: see `protocol/redactions.py`.
+A bundle has the lowest version that it is known to need, so that earlier releases can verify it.
 """
 
 import hashlib
@@ -15,7 +16,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from itertools import chain, pairwise, tee
 from pathlib import Path
-from typing import Annotated, Any, BinaryIO, Literal, NamedTuple
+from typing import Annotated, Any, BinaryIO, Final, Literal, NamedTuple
 
 import msgspec
 
@@ -25,7 +26,7 @@ from spectrum_watch.configuration import Band, Configuration, ReceiverSite
 from spectrum_watch.errors import InputError, ProtocolError
 from spectrum_watch.formats import sites
 from spectrum_watch.formats.checkpoints import CheckpointAudit
-from spectrum_watch.formats.log_range import Entry, iterate_entries, join_chunks
+from spectrum_watch.formats.log_range import Entry, iterate_entries, join_chunks, select_entries
 from spectrum_watch.protocol.bitmaps import Ranges
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import (
@@ -34,10 +35,13 @@ from spectrum_watch.protocol.records import (
     Method,
     Status,
     compute_genesis_hash,
+    decode_record,
     extend_hash,
 )
+from spectrum_watch.protocol.redactions import RedactionSignature, redact_record
 from spectrum_watch.signatures import Authority, Signer
 
+REDACTING_VERSION: Final = 5
 MAX_LINE_BYTES = 64 * 2**20
 """A manifest has no such limit, since an incident can have any number of licences."""
 _MANIFEST_PREFIX = b'{"format":"spectrum-watch-evidence",'
@@ -69,7 +73,7 @@ class Section(msgspec.Struct):
 
 class Manifest(msgspec.Struct, omit_defaults=True):
     format: Literal["spectrum-watch-evidence"]
-    format_version: Literal[1, 2, 3, 4]
+    format_version: Literal[1, 2, 3, 4, 5]
     cluster_id: str
     first_frame: Frame
     band: Band
@@ -114,6 +118,9 @@ class Bundle(NamedTuple):
     """By channel, the maps of the manifest's frames in which it rests on one receiver."""
     detection_limit_db: float | None
     """The highest of those frames' resolved maps. None without any, or if one has no limit."""
+    redacted_count: int
+    unproven_redactions: list[Entry]
+    """The redacted records without verified signatures. No later hash covers them."""
 
 
 class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
@@ -131,10 +138,19 @@ class _MapLine(msgspec.Struct, gc=False, omit_defaults=True):
     recovered: "list[_MapLine] | None" = None
     unproven_contributors: Ranges | None = None
     method: str | None = None
+    redaction: list[RedactionSignature] | None = None
 
 
-class _RawRecord(msgspec.Struct):
+class RecordLine(msgspec.Struct):
+    """The fields of a line that the others follow from. `hash` is one only with `redaction`."""
+
     record: bytes
+    hash: str = ""
+    redaction: list[RedactionSignature] | None = None
+
+
+_Redactor = Callable[[Entry], list[RedactionSignature] | None]
+"""Returns the holders' signatures if a record is redacted, and otherwise None."""
 
 
 def create_manifest(
@@ -161,6 +177,7 @@ def generate_bundle(
     manifest: Manifest,
     read_segments: Callable[[int, int], Iterable[Segment]],
     signer: Signer | None,
+    get_redaction: _Redactor = lambda _: None,
 ) -> Iterator[bytes]:
     def sign_summary(summary: Summary) -> None:
         if signer:
@@ -170,7 +187,10 @@ def generate_bundle(
     manifest.previous_hash = manifest.sections[0].previous_hash
     bounds = [(section.from_frame, section.to_frame) for section in manifest.sections]
     entries = chain.from_iterable(iterate_entries(read_segments(*pair), *pair) for pair in bounds)
-    return join_chunks(_generate_lines(_encode(manifest) + b"\n", manifest, entries, sign_summary))
+    manifest_line = _encode(manifest) + b"\n"
+    return join_chunks(
+        _generate_lines(manifest_line, manifest, entries, get_redaction, sign_summary)
+    )
 
 
 def verify_bundle(path: Path, authority: Authority | None = None) -> Bundle:
@@ -208,14 +228,17 @@ def _generate_lines(
     manifest_line: bytes,
     manifest: Manifest,
     entries: Iterable[Entry],
+    get_redaction: _Redactor,
     add_signature: Callable[[Summary], None],
 ) -> Iterator[bytes]:
     yield manifest_line
     checksum = hashlib.sha256(manifest_line)
     summary = Summary(0, "", "")
-    for record, data, _, record_hash in entries:
+    for entry in entries:
+        record, data, _, record_hash = entry
         fields = _describe_map(manifest, record)
-        fields.hash, fields.record = record_hash.hex(), data
+        fields.hash, fields.redaction = record_hash.hex(), get_redaction(entry)
+        fields.record = data if fields.redaction is None else redact_record(data)
         summary.record_count += 1
         if record.frame < manifest.to_frame:
             summary.final_hash = fields.hash
@@ -231,7 +254,7 @@ def _decode_manifest(line: bytes) -> Manifest:
     try:
         manifest = msgspec.json.decode(line, type=Manifest)
     except msgspec.DecodeError as error:
-        raise InputError(f"line 1 is not an evidence manifest of version 1 to 4: {error}") from None
+        raise InputError(f"line 1 is not an evidence manifest of version 1 to 5: {error}") from None
     if line != _encode(manifest) + b"\n":
         raise InputError("line 1 has an unknown or repeated field, or was reformatted")
     start, end = manifest.from_frame, manifest.to_frame
@@ -265,19 +288,28 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
     unsigned_frames: list[range] = []
     single_receiver_counts: Counter[int] = Counter()
     limits_db: set[float | None] = set()
+    redactions: dict[int, list[RedactionSignature]] = {}
+    unproven_redactions: list[Entry] = []
+
+    def get_redaction(entry: Entry) -> list[RedactionSignature] | None:
+        is_allowed = manifest.format_version >= REDACTING_VERSION
+        return redactions.get(entry.record.frame) if is_allowed else None
 
     def audit_entries() -> Iterator[Entry]:
         numbered_lines = enumerate(unread_lines, 2)
         for section in manifest.sections:
             audit = CheckpointAudit(authority, compute_genesis_hash(manifest), section.from_frame)
-            segments = _read_segments(numbered_lines, bytes.fromhex(section.previous_hash))
-            for entry in iterate_entries(segments, section.from_frame, section.to_frame):
+            entries = _read_entries(numbered_lines, section.previous_hash, redactions)
+            for entry in select_entries(entries, section.from_frame, section.to_frame):
                 if manifest.format_version == 1 and entry.data[0] != _VERSION_1_RECORD_HEADER:
                     raise InputError(
                         f"it has format_version 1, but frame {entry.record.frame} has a newer one"
                     )
                 yield entry
                 audit.add_entry(entry)
+                signatures = get_redaction(entry)
+                if signatures is not None and not audit.add_redaction(entry, signatures):
+                    unproven_redactions.append(entry)
                 for item in (entry.record, *entry.record.recovered):
                     if manifest.from_frame <= item.frame < manifest.to_frame:
                         single_receiver_counts.update(list_single_receiver_channels(item))
@@ -292,7 +324,9 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
             stored = msgspec.json.decode(next(unread_lines, b""), type=Summary)
             summary.certificate, summary.signature = stored.certificate, stored.signature
 
-    expected_lines = _generate_lines(manifest_line, manifest, audit_entries(), copy_signature)
+    expected_lines = _generate_lines(
+        manifest_line, manifest, audit_entries(), get_redaction, copy_signature
+    )
     line = next(expected_lines)
     for number, expected_line in enumerate(expected_lines, 2):
         line = next(lines, b"")
@@ -314,6 +348,8 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
         unsigned_frames,
         single_receiver_counts,
         worst_db,
+        len(redactions),
+        unproven_redactions,
     )
 
 
@@ -328,12 +364,23 @@ def _identify_gateway(authority: Authority, manifest: Manifest, summary: Summary
     return name
 
 
-def _read_segments(lines: Iterable[tuple[int, bytes]], previous_hash: bytes) -> Iterator[Segment]:
-    decode = msgspec.json.Decoder(_RawRecord).decode
+def _read_entries(
+    lines: Iterable[tuple[int, bytes]],
+    section_hash: str,
+    redactions: dict[int, list[RedactionSignature]],
+) -> Iterator[Entry]:
+    """Add the signatures of each redacted record to `redactions`, by its frame."""
+    decode, record_hash = msgspec.json.Decoder(RecordLine).decode, bytes.fromhex(section_hash)
     for number, line in lines:
         try:
-            data = decode(line).record
+            fields = decode(line)
         except msgspec.DecodeError as error:
             raise ProtocolError(f"line {number} is not a record: {error}") from None
-        yield Segment(0, previous_hash, [data])
-        previous_hash = extend_hash(previous_hash, data)
+        record, previous_hash = decode_record(fields.record), record_hash
+        if fields.redaction is None:
+            redactions.pop(record.frame, None)
+            record_hash = extend_hash(previous_hash, fields.record)
+        else:
+            redactions[record.frame] = fields.redaction
+            record_hash = bytes.fromhex(msgspec.convert(fields.hash, _Hash))
+        yield Entry(record, fields.record, previous_hash, record_hash)

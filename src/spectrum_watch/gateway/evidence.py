@@ -8,9 +8,17 @@ from typing import NamedTuple
 
 from spectrum_watch import api
 from spectrum_watch.formats.checkpoints import describe_checkpoint
-from spectrum_watch.formats.evidence import Manifest, Section, create_manifest, generate_bundle
+from spectrum_watch.formats.evidence import (
+    REDACTING_VERSION,
+    Manifest,
+    Section,
+    create_manifest,
+    generate_bundle,
+)
+from spectrum_watch.formats.log_range import Entry
 from spectrum_watch.gateway.errors import TruncatedError, UnavailableError
 from spectrum_watch.gateway.history.archived import open_with_archive
+from spectrum_watch.gateway.history.changes import is_public
 from spectrum_watch.gateway.history.counts import sum_channels
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.recovered import iterate_maps, list_log_frames
@@ -22,12 +30,15 @@ from spectrum_watch.protocol.checkpoints import (
     MAX_CHECKPOINT_DISTANCE,
     decode_checkpoint,
 )
-from spectrum_watch.protocol.records import Method, compute_genesis_hash
+from spectrum_watch.protocol.records import MapRecord, Method, compute_genesis_hash
+from spectrum_watch.protocol.redactions import RedactionSignature
 from spectrum_watch.signatures import load_signer
 
 MAX_PAGE_RECORD_COUNT = 100_000
 CHECKPOINT_POLL_INTERVAL_S = 0.05
 MAX_SECTION_GAP_FRAMES = 100
+MAX_SCANNED_FRAMES = 30_000
+"""A longer bundle gets `REDACTING_VERSION` without a search, which would delay its first byte."""
 
 
 class Author(NamedTuple):
@@ -89,7 +100,28 @@ def generate_signed_bundle(
             earlier = manifest.sections.pop()
             section.from_frame, section.previous_hash = earlier.from_frame, earlier.previous_hash
         manifest.sections.append(section)
-    yield from generate_bundle(manifest, reader.iterate_segments, signer)
+    if _may_need_redaction(reader, manifest.sections):
+        manifest.format_version = REDACTING_VERSION
+    is_signed = author.expects_checkpoints and any(item.checkpoint for item in manifest.sections)
+
+    def sign_redaction(entry: Entry) -> list[RedactionSignature] | None:
+        if not _has_private_change(entry.record):
+            return None
+        return reader.sign_redaction(entry.previous_hash, entry.data) if is_signed else []
+
+    yield from generate_bundle(manifest, reader.iterate_segments, signer, sign_redaction)
+
+
+def _has_private_change(record: MapRecord) -> bool:
+    return not all(map(is_public, record.attachments))
+
+
+def _may_need_redaction(reader: LogReader, sections: list[Section]) -> bool:
+    return sum(item.to_frame - item.from_frame for item in sections) > MAX_SCANNED_FRAMES or any(
+        _has_private_change(record)
+        for item in sections
+        for record in reader.iterate_records(item.from_frame, item.to_frame)
+    )
 
 
 def _has_covariance_maps(reader: LogReader, database: sqlite3.Connection, frames: range) -> bool:

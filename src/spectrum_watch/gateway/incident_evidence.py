@@ -1,6 +1,7 @@
 """An incident's evidence bundle: its maps, levels, position, licences and a readable summary."""
 
 import sqlite3
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 
 import msgspec
@@ -10,45 +11,84 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.formats.evidence import create_manifest
 from spectrum_watch.gateway.evidence import Author, generate_signed_bundle
 from spectrum_watch.gateway.history.archived import open_with_archive
-from spectrum_watch.gateway.history.incidents import load_incident, select_levels
+from spectrum_watch.gateway.history.database import open_snapshot, read_position
+from spectrum_watch.gateway.history.incidents import (
+    describe_incidents,
+    load_incident,
+    select_levels,
+)
+from spectrum_watch.gateway.history.incidents.blocks import is_regrouping
+from spectrum_watch.gateway.history.incidents.table import Incident
 from spectrum_watch.gateway.history.levels import OriginSearch
 from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
 
 DESCRIBED_ITEM_COUNT = 5
+DISCLOSED_FIELDS = (
+    *api.Extent.__struct_fields__,
+    *("peak_score", "alert_count", "active_frame_count", "ongoing", "recovered"),
+    *("hop_channel_count", "end_uncertain", "origin", "single_receiver", "outside_licence_area"),
+)
+"""What was measured. The officers' actions, and the state that they have set, stay internal."""
 
 
 def generate_incident_evidence(
-    reader: LogReader, author: Author, incident: api.Incident
+    reader: LogReader, author: Author, incident_id: str, end_frame: int
 ) -> Iterator[bytes]:
-    frames = range(incident.start_frame, incident.end_frame)
+    """`incident_id` is one that the index had issued by `end_frame`."""
     band = reader.configuration.band
+    with open_snapshot(reader, end_frame) as database:
+        row = load_incident(database, incident_id)
+        (incident,) = describe_incidents(database, band, [row])
+        is_provisional = _is_provisional(database, row)
+    frames, channels = range(incident.start_frame, incident.end_frame), sorted(row.totals.channels)
     with open_with_archive(reader, frames, has_levels=True) as database:
-        search = OriginSearch(reader, database)
-        selection = select_levels(band, load_incident(database, incident.id))
+        search = OriginSearch(reader, database, uses_archive=True)
+        selection = select_levels(band, row)
         incident.origin = origin = search.find_origin(selection)
         reports = [range(frame, frame + 1) for frame in search.list_report_frames(selection)]
-        licences = _list_licences(database, band, incident)
+        licences = _list_licences(database, band, incident, channels)
         sites = read_site_history(database).list_sites(frames[-1])
     manifest = create_manifest(reader.configuration, sites, frames)
-    manifest.incident = msgspec.to_builtins(incident)
+    fields = {name: getattr(incident, name) for name in DISCLOSED_FIELDS}
+    manifest.incident = msgspec.to_builtins(fields | {"channels": channels})
     manifest.licences = msgspec.to_builtins(licences)
+    is_contiguous = len(channels) == len(row.totals.get_channel_range())
     manifest.description = [
-        f"Incident {incident.id}: {incident.low_hz / 1e6:.3f} to {incident.high_hz / 1e6:.3f} MHz, "
+        f"Incident {incident.id}: {'' if is_contiguous else f'{len(channels):,} channels within '}"
+        f"{incident.low_hz / 1e6:.3f} to {incident.high_hz / 1e6:.3f} MHz, "
         f"from {incident.start_time} to {incident.end_time}.",
         _describe_detection(incident),
-        *_list_caveats(incident),
+        *_list_caveats(incident, is_provisional),
         *_describe_origin(origin),
         _describe_licences(licences),
     ]
+    if incident.outside_licence_area:
+        manifest.description.append(
+            f"{'Some of its emissions were' if row.is_hopping else 'It was'} located outside the "
+            "area of every licence that was then in force on the channel."
+        )
     yield from generate_signed_bundle(reader, author, manifest, reports)
 
 
+def _is_provisional(database: sqlite3.Connection, incident: Incident) -> bool:
+    """Return whether a frame that could extend it awaits recovery, or is being grouped again."""
+    position, totals = read_position(database), incident.totals
+    assert position is not None
+    hold_frames = incident.hold_end_frame - totals.idle_frame
+    frames = range(totals.start_frame - hold_frames, incident.hold_end_frame)
+    return is_regrouping(database, frames) or any(
+        start < frames.stop and stop > frames.start for start, stop in position.unrecovered
+    )
+
+
 def _list_licences(
-    database: sqlite3.Connection, band: Band, incident: api.Incident
+    database: sqlite3.Connection, band: Band, incident: api.Incident, channels: list[int]
 ) -> list[api.Licence]:
-    """Return the licences for any of the incident's frequencies at any time during it."""
+    """Return the licences for any of the ascending `channels` at any time during the incident."""
+    edges_hz = api.compute_edges_hz(band)
+    lows_hz, highs_hz = ([edges_hz[channel + side] for channel in channels] for side in (0, 1))
     licences: list[api.Licence] = []
     end_frame = incident.end_frame
     while end_frame > incident.start_frame and (
@@ -58,8 +98,7 @@ def _list_licences(
         licences[:0] = (
             item
             for item in table.licences
-            if item.low_hz < incident.high_hz
-            and item.high_hz > incident.low_hz
+            if bisect_right(highs_hz, item.low_hz) < bisect_left(lows_hz, item.high_hz)
             and (item.valid_from is None or item.valid_from.timestamp() < end)
             and (item.valid_until is None or item.valid_until.timestamp() > start)
         )
@@ -75,7 +114,11 @@ def _describe_detection(incident: api.Incident) -> str:
     return text + (", partly in maps recovered after an outage." if incident.recovered else ".")
 
 
-def _list_caveats(incident: api.Incident) -> Iterator[str]:
+def _list_caveats(incident: api.Incident, is_provisional: bool) -> Iterator[str]:
+    if incident.ongoing:
+        yield "It was ongoing at the export, so it may have continued."
+    if is_provisional:
+        yield "Its frames were still being recovered or grouped, so a later export can differ."
     if incident.end_uncertain:
         yield "Its end is uncertain: the maps do not show it idle then, so it may have continued."
     if incident.single_receiver:
@@ -105,4 +148,7 @@ def _describe_licences(licences: list[api.Licence]) -> str:
     if not licences:
         return "No loaded licence was in force on these frequencies."
     names = ", ".join(f"{item.id} ({item.holder})" for item in licences[:DESCRIBED_ITEM_COUNT])
-    return f"Licences in force on these frequencies, anywhere: {len(licences):,}, such as {names}."
+    return (
+        "Licences in force on these frequencies, anywhere and at some time during it: "
+        f"{len(licences):,}, such as {names}."
+    )

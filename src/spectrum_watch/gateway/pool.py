@@ -66,6 +66,11 @@ class _Worker(ChildProcess):
             elif kind is Reply.GET_ADDED_RECEIVERS:
                 known_count = len(self._log.configuration.receivers)
                 self.send_message((await self._context.load_receivers())[known_count:])
+            elif kind is Reply.SIGN_REDACTION:
+                try:
+                    self.send_message(await self._log.sign_redaction(*value))
+                except UnavailableError as error:
+                    self.send_message(error)
             elif kind is Reply.READ and is_cancelled():
                 self._cancel_read_ahead()
                 self.send_message(JobCancelledError())

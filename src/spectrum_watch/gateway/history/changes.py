@@ -82,6 +82,15 @@ def decode_attachment(data: bytes) -> Attachment:
     return msgspec.msgpack.decode(decompress(data), type=Attachment)
 
 
+def is_public(data: bytes) -> bool:
+    """Return whether an attachment has only the webhook's position, or the receivers' sites."""
+    try:
+        fields = msgspec.msgpack.decode(decompress(data), type=dict[str, msgspec.Raw])
+    except (zstandard.ZstdError, msgspec.DecodeError):
+        return False
+    return fields.keys() <= {"version", "id", "delivered_incident_id", "site_seed"}
+
+
 def iterate_attachments(record: MapRecord) -> Iterator[tuple[bytes, Attachment]]:
     for data in record.attachments:
         if data.startswith(cuts.PREFIX):

@@ -16,6 +16,7 @@ from spectrum_watch.gateway.routes.responses import (
     JsonResponse,
     describe_responses,
 )
+from spectrum_watch.gateway.worker import RequestJob
 from spectrum_watch.replication.quorum import compute_majority
 
 DEFAULT_INTERVAL_MS = 60_000
@@ -58,8 +59,10 @@ async def export_incident(
     gateway: CurrentGateway, author: CurrentAuthor, incident_id: IncidentId
 ) -> Response:
     """Download an incident's signed evidence bundle."""
+    end_frame = gateway.log.follower.saved_end_frame
     incident = await load_incident(gateway, incident_id)
     await gateway.log.require_frame(incident.start_frame, uses_archive=True)
-    chunks = gateway.exporter.generate_bundle(generate_incident_evidence, author, incident)
+    job = RequestJob(generate_incident_evidence, gateway.index.get_log_end())
+    chunks = gateway.exporter.generate_bundle(job, author, incident.id, end_frame)
     disposition = f'attachment; filename="incident-{incident.id}.evidence.jsonl"'
     return ChunkedResponse(chunks, "application/jsonl", {"content-disposition": disposition})
