@@ -70,6 +70,7 @@ class Backfill:
         """The frames that can get no map, until a record says so."""
         self._closed_end_frame = 0
         self._unsaved: deque[MapRecord] = deque([record] if record else [])
+        self._announced_end_frame, self._is_newest_page_due = 0, False
         self._announcement: tuple[int, OpenFrames] | None = None
         """The next one, after the frame up to which the log must be saved first."""
         self._announcement_time = -math.inf
@@ -180,7 +181,9 @@ class Backfill:
         page = None
         if self._announcement and self._announcement[0] <= saved_end_frame:
             page = self._announcement[1]
-            self._announcement, self._announcement_time = None, now + ANNOUNCEMENT_PERIOD_S
+            is_paged = self._unrecovered.range_count > MAX_OPEN_RANGE_COUNT
+            period_s = ANNOUNCEMENT_PERIOD_S / 2 if is_paged else ANNOUNCEMENT_PERIOD_S
+            self._announcement, self._announcement_time = None, now + period_s
         self._is_announcement_due = now >= self._announcement_time
         return page
 
@@ -235,12 +238,21 @@ class Backfill:
                 del self._by_roster[roster]
 
     def _create_page(self, end_frame: int) -> OpenFrames:
-        """Successive pages cycle through the ranges if one message cannot hold them all."""
-        start_frame, self._unannounced_frame = self._unannounced_frame, 0
+        """Successive pages cycle through the ranges if one message cannot hold them all.
+
+        Every second page then has the frames that none has had yet, so that receivers do not store
+        those with maps for a whole cycle.
+        """
+        is_newest = self._is_newest_page_due and self._announced_end_frame < end_frame
+        start_frame = self._announced_end_frame if is_newest else self._unannounced_frame
         count = MAX_OPEN_RANGE_COUNT
         ranges = self._unrecovered.list_ranges_within(start_frame, end_frame, count + 1)
-        if len(ranges) > count:
-            end_frame = self._unannounced_frame = ranges[count - 1][1]
+        if is_cut := len(ranges) > count:
+            end_frame = ranges[count - 1][1]
+        if not is_newest:
+            self._unannounced_frame = end_frame if is_cut else 0
+        self._is_newest_page_due = is_cut and not is_newest
+        self._announced_end_frame = max(self._announced_end_frame, end_frame)
         return OpenFrames(start_frame, end_frame, ranges[:count])
 
     def _list_unrecovered_frames(self, record: MapRecord) -> MapRecord:
