@@ -67,11 +67,14 @@ class Fleet:
             snr_db = carriers.snr_db
             if is_fading:
                 snr_db = snr_db + 10 * np.log10(generator.exponential(size=len(snr_db)))
-            sdr = SyntheticSdr(self.band, self.tuning, own) if own.error_hz else common_sdr
+            sdr = create_sdr(own) if own.error_hz else common_sdr
             components = sdr.generate_frame(generator, carriers._replace(snr_db=snr_db))
             return self.measure_samples(receiver, components)
 
-        common_sdr = SyntheticSdr(self.band, self.tuning, defects)
+        def create_sdr(defects: Defects) -> SyntheticSdr:
+            return SyntheticSdr(self.band, self.tuning, defects, self.channelizer.margin_count)
+
+        common_sdr = create_sdr(defects)
         with ThreadPoolExecutor(count_cores()) as pool:
             return np.array(list(pool.map(measure_receiver, range(len(self.columns)))), np.float32)
 
@@ -175,7 +178,8 @@ def report_throughput(options: argparse.Namespace) -> None:
         channelizer = Channelizer(band, tuning, options.duty_cycle)
         detector = Detector(band, channelizer, options.receiver_count)
         generator = np.random.default_rng(options.seed)
-        components = generator.integers(-20, 20, 2 * channelizer.sample_count, np.int8)
+        noise = generator.standard_normal(2 * channelizer.sample_count, np.float32)
+        components = np.rint(10 * noise).astype(np.int8)
         channelizer.compile_kernels(components.dtype)
         frame_count, start = max(int(2e8 / channelizer.sample_count) // 4, 8), time.process_time()
         for _ in range(frame_count):

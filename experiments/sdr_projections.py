@@ -11,6 +11,7 @@ from scipy.signal import firwin, get_window
 
 from benchmarks.sdr import Fleet, create_parser, report_false_channels
 from spectrum_watch.sdr.channelizer import Channelizer, Spectrum, _compute_gamma_shape
+from spectrum_watch.sdr.clipping import Clipping
 
 
 class LinearFleet(Fleet):
@@ -45,7 +46,7 @@ class FloorNormalizedFleet(LinearFleet):
 
     def compute_values(self, components):
         powers = self.channelizer.measure_spectrum(components).powers
-        ratios = powers / self.detector._estimate_floor(powers)
+        ratios = powers / self.detector._floor.estimate_medians(powers, self.detector.threshold)
         return ratios - np.median(ratios) / self.detector._median
 
 
@@ -54,7 +55,9 @@ class FlatFloorFleet(Fleet):
 
     def __init__(self, options):
         super().__init__(options)
-        self.detector._estimate_floor = lambda powers: np.full(len(powers), np.median(powers))
+        self.detector._floor.estimate_medians = lambda powers, _: np.full_like(
+            powers, np.median(powers)
+        )
 
 
 class UnditheredFleet(Fleet):
@@ -83,7 +86,7 @@ class PolyphaseChannelizer(Channelizer):
     """A critically sampled filter bank. Its sample rate must be a multiple of the channel width."""
 
     def __init__(self, band, tuning, duty_cycle):
-        super().__init__(band, tuning, duty_cycle)
+        super().__init__(band, tuning, duty_cycle, has_margins=False)
         self._size = size = round(tuning.sample_rate_hz / band.channel_width_hz)
         self._tap_count = min(8, self.sample_count // size)
         taps = firwin(self._tap_count * size, 1 / size, window=("kaiser", 9))
@@ -98,7 +101,9 @@ class PolyphaseChannelizer(Channelizer):
         count = len(rows) - self._tap_count + 1
         folded = sum(rows[index : index + count] * row for index, row in enumerate(taps))
         powers = scipy.fft.fftshift(np.mean(np.abs(scipy.fft.fft(folded)) ** 2, axis=0))
-        return Spectrum(np.array([powers, powers]) / 2, powers[::-1], powers.max(), 0)
+        return Spectrum(
+            np.array([powers, powers]) / 2, powers[::-1], powers.max(), Clipping(), powers
+        )
 
 
 VARIANTS = {

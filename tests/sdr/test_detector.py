@@ -24,7 +24,8 @@ def create_carriers(*rows):
 
 
 def measure_exceedance_rates(carriers, defects, band=BAND, tuning=TUNING, **options):
-    sdr, channelizer = SyntheticSdr(band, tuning, defects), Channelizer(band, tuning)
+    channelizer = Channelizer(band, tuning)
+    sdr = SyntheticSdr(band, tuning, defects, channelizer.margin_count)
     detector, generator = Detector(band, channelizer, 32, **options), np.random.default_rng(0)
     counts = np.zeros(band.channel_count)
     for _ in range(50):
@@ -54,7 +55,7 @@ def test_datatypes_have_one_full_scale(datatype):
         values = np.round(values * full_scale + (full_scale - 0.5 if dtype.kind == "u" else 0))
     spectrum = channelizer.measure_spectrum(values.astype(dtype))
     assert spectrum.powers.sum() == pytest.approx(0.25, rel=0.01)
-    assert spectrum.clipped_share == 0
+    assert spectrum.clipping.share == 0
 
 
 @pytest.mark.parametrize(("frame_period_ms", "duty_cycle"), [(5, 1), (10, 1), (100, 1), (100, 0.2)])

@@ -114,10 +114,14 @@ def run_radio(
             band, channelizer, roster_size, rejection_db, is_shared=len(receiver_ids) > 1
         )
         analysers[tuning] = Analyser(channelizer, detector)
+    margin_counts = {tuning: item.channelizer.margin_count for tuning, item in analysers.items()}
     if not is_live:
         segments = [segment for segment in segments if segment.tuning in analysers]
-        if (first := next(iterate_frames(band, segments, 0), None)) is None:
-            raise InputError(f"{path} has no whole frame of {band.frame_period_ms} ms")
+        if (first := next(iterate_frames(band, segments, 0, 0, margin_counts), None)) is None:
+            raise InputError(
+                f"{path} has no whole frame of {band.frame_period_ms} ms with "
+                f"{channelizer.margin_count:,} samples before and after it"
+            )
         dtype = first.components.dtype
     channelizer.compile_kernels(dtype)
 
@@ -125,12 +129,13 @@ def run_radio(
         sender.wait_until_ready()
         if is_live:
             descriptor = 0 if path == Path("/dev/stdin") else os.open(path, os.O_RDONLY)
-            frames = read_stream(descriptor, StreamFramer(band, tunings[0], dtype))
+            framer = StreamFramer(band, tunings[0], dtype, channelizer.margin_count)
+            frames = read_stream(descriptor, framer)
         else:
             first_frame = band.get_frame(time.time() + START_DELAY_S)
             if start_time is None:
                 start_time = band.get_start_time(first_frame)
-            frames = iterate_frames(band, segments, start_time, first_frame)
+            frames = iterate_frames(band, segments, start_time, first_frame, margin_counts)
         error_console.print(
             f"Sending to receiver {receiver}. A channel counts from "
             f"{10 * math.log10(detector.threshold - 1):.1f} dB over its noise."

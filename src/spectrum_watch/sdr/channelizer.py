@@ -2,7 +2,12 @@
 
 The FFT's bins are finer than the channels and are summed by their overlap with each. So any sample
 rate and centre frequency work without resampling, and a carrier's power is conserved wherever it
-lies. See journal/decisions/receiver/sdr-projection.md.
+lies.
+
+Every sample of the frame has the same weight, so the segments at its ends reach into the adjacent
+frames. Those segments are transformed twice. Whole, they leak no power between channels. Cut at
+the frame's ends, they leak none between frames. A channel has the smaller of the two powers.
+See journal/decisions/receiver/sdr-projection.md and sdr-frame-boundaries.md.
 """
 
 import math
@@ -16,6 +21,7 @@ from numpy.typing import NDArray
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.kernel_cache import compile_cached
+from spectrum_watch.sdr.clipping import Clipping, measure_clipping
 from spectrum_watch.sdr.samples import Components, Tuning
 
 KAISER_BETA = 12.0
@@ -24,8 +30,14 @@ MAIN_LOBE_BINS = 4
 BINS_PER_CHANNEL = 2 * MAIN_LOBE_BINS
 MIN_BINS_PER_CHANNEL = 4
 MAX_SEGMENT_SIZE = 1 << 24
+HOPS_PER_SEGMENT = 4
+"""The squared windows then sum to a constant within 0.3 dB."""
+MIN_CHANNEL_COUNT = 16
 SEGMENTS_PER_BATCH = 4
 """SciPy's FFT computes this many transforms in one pass of vector instructions."""
+
+_INSIDE, _WHOLE, _CUT = range(3)
+"""The sums of powers: of the segments within the frame, and of the others in both forms."""
 
 Powers = NDArray[np.float64]
 
@@ -39,8 +51,9 @@ class Spectrum(NamedTuple):
     """The power at the opposite side of the centre frequency."""
     peak_power: float
     """That of the strongest bin, including the DC spike."""
-    clipped_share: float
-    """The share of the components at either limit of an integer type."""
+    clipping: Clipping
+    frame_powers: Powers
+    """Each channel's power without the samples of the adjacent frames."""
 
     @property
     def powers(self) -> Powers:
@@ -48,19 +61,43 @@ class Spectrum(NamedTuple):
 
 
 class Channelizer:
-    """`duty_cycle` is the share of the segments that is transformed. Any thread may call it."""
+    """Any thread may call it.
+
+    With a `duty_cycle` below 1, or without `has_margins`, the segments lie within the frame and
+    overlap by at most half, so some samples have almost no weight.
+    """
 
     def __init__(
-        self, band: Band, tuning: Tuning, duty_cycle: float = 1, dc_width_hz: float = 0
+        self,
+        band: Band,
+        tuning: Tuning,
+        duty_cycle: float = 1,
+        dc_width_hz: float = 0,
+        *,
+        has_margins: bool = True,
     ) -> None:
-        self.sample_count = tuning.count_frame_samples(band.frame_period_ms)
+        frame_size = tuning.count_frame_samples(band.frame_period_ms)
         size = _choose_segment_size(band, tuning)
-        segment_count = 1 + round(2 * (self.sample_count - size) / size)
-        segment_count = math.ceil(segment_count * duty_cycle)
-        self._starts = np.linspace(0, self.sample_count - size, segment_count).astype(np.int64)
+        if has_margins and duty_cycle == 1:
+            margin, segment_count = size // 2, 1 + round(HOPS_PER_SEGMENT * frame_size / size)
+        else:
+            margin, segment_count = 0, 1 + round(2 * (frame_size - size) / size)
+            segment_count = math.ceil(segment_count * duty_cycle)
+        self.margin_count = margin
+        """The number of samples that `measure_spectrum` needs of each adjacent frame."""
+        self.sample_count = frame_size + 2 * margin
+        starts = np.linspace(0, self.sample_count - size, segment_count).astype(np.int64)
         window = self._create_window(size)
         window /= math.sqrt(size * (window @ window))
         self._window = np.repeat(window, 2).astype(np.float32)
+        self._starts, self._is_sparse = starts, segment_count * size < frame_size
+        self._segments = _list_segments(starts, size, margin, margin + frame_size)
+        energies = size * np.append(0, np.cumsum(window**2))
+        _, lows, highs, sums = self._segments.T
+        frame_weight = (energies[highs] - energies[lows])[sums != _WHOLE].sum()
+        self.frame_share: float = frame_weight / segment_count
+        """The share of `Spectrum.powers` that is from the frame's own samples."""
+        self._interval_size = round(tuning.sample_rate_hz / band.channel_width_hz)
 
         # The grid has every channel whose centre is sampled, also outside the band.
         width_hz, bin_hz = band.channel_width_hz, tuning.sample_rate_hz / size
@@ -74,40 +111,73 @@ class Channelizer:
             np.append(edges[:-1], centres), np.append(centres, edges[1:]), size, dc_bins
         )
         self._mirrored_weights = _create_weights(-edges[1:], -edges[:-1], size, dc_bins)
-        self.gamma_shape = _compute_gamma_shape(window, self._starts, width_hz / bin_hz)
+        bin_counts = (self._weights @ np.ones(size)).reshape(2, -1).sum(axis=0)
+        self.is_complete = bin_counts > 0.999 * width_hz / bin_hz
+        """Whether a channel has all of its bins. Those near DC and at the grid's ends have not."""
+        if dc_bins > MAIN_LOBE_BINS and self.is_complete.sum() < MIN_CHANNEL_COUNT:
+            raise InputError(
+                f"--dc-width {dc_width_hz:,.0f} Hz leaves {self.is_complete.sum()} channels to "
+                f"estimate the noise floor from, expected at least {MIN_CHANNEL_COUNT}"
+            )
+        self.gamma_shape = _compute_gamma_shape(window, starts, width_hz / bin_hz)
         """The number of independent values that a channel's noise power averages."""
 
     def _create_window(self, size: int) -> Powers:
         return np.kaiser(size, KAISER_BETA)
 
     def compile_kernels(self, dtype: np.dtype[Any]) -> None:
-        self.measure_spectrum(np.zeros(2 * self.sample_count, dtype))
+        # Its extremes repeat, so the search for clipping runs too.
+        self.measure_spectrum(np.resize(np.arange(3).astype(dtype), 2 * self.sample_count))
 
     def measure_spectrum(self, components: Components) -> Spectrum:
         if len(components) != 2 * self.sample_count:
             raise ValueError(f"got {len(components)} components, expected {2 * self.sample_count}")
         components = components.astype(components.dtype.newbyteorder("="), copy=False).view()
         components.flags.writeable = False  # Numba compiles once for each mutability.
-        low, high, midpoint, full_scale = -math.inf, math.inf, 0.0, 1.0
+        midpoint, full_scale = 0.0, 1.0
         if components.dtype.kind != "f":
             low, high = np.iinfo(components.dtype).min, np.iinfo(components.dtype).max
             midpoint, full_scale = (low + high) / 2 if low == 0 else 0.0, (high - low + 1) / 2
-        limits = np.array([low, high, midpoint], np.float32)
-        bin_powers, clipped_count = np.zeros(len(self._window) // 2), 0
-        batch = np.empty((min(SEGMENTS_PER_BATCH, len(self._starts)), len(self._window)), "f4")
-        for index in range(0, len(self._starts), len(batch)):
-            starts = self._starts[index : index + len(batch)]
-            segments = batch[: len(starts)]
-            clipped_count += _apply_window(components, starts, self._window, limits, segments)
-            bins = scipy.fft.fft(segments.view(np.complex64), overwrite_x=True)
-            _add_powers(bins.view(np.float32), bin_powers)
-        bin_powers /= len(self._starts) * full_scale**2
+        sums = np.zeros((3, len(self._window) // 2))
+        batch = np.empty((min(SEGMENTS_PER_BATCH, len(self._segments)), len(self._window)), "f4")
+        for index in range(0, len(self._segments), len(batch)):
+            segments = self._segments[index : index + len(batch)]
+            rows = batch[: len(segments)]
+            _apply_window(components, segments, self._window, np.float32(midpoint), rows)
+            bins = scipy.fft.fft(rows.view(np.complex64), overwrite_x=True)
+            _add_powers(bins.view(np.float32), segments, sums)
+        sums /= len(self._starts) * full_scale**2
+        bin_powers = sums[_INSIDE] + sums[_WHOLE]
+        frame_halves = self._weights @ (sums[_INSIDE] + sums[_CUT])
+        share, distortion_power = self._measure_clipping(components)
         return Spectrum(
             (self._weights @ bin_powers).reshape(2, -1),
             self._mirrored_weights @ bin_powers,
             float(bin_powers.max()),
-            clipped_count / (len(self._starts) * len(self._window)),
+            Clipping(share, distortion_power / full_scale**2),
+            frame_halves.reshape(2, -1).sum(axis=0) / self.frame_share,
         )
+
+    def _measure_clipping(self, components: Components) -> Clipping:
+        if self._is_sparse:
+            size = len(self._window)
+            components = np.concatenate([components[2 * start :][:size] for start in self._starts])
+            components.flags.writeable = False
+        return measure_clipping(components, self._interval_size)
+
+
+def _list_segments(
+    starts: NDArray[np.int64], size: int, frame_start: int, frame_end: int
+) -> NDArray[np.int64]:
+    """Return each transform's first sample, the range of its window that is used, and its sum."""
+    segments = []
+    for start in starts:
+        low, high = max(frame_start - start, 0), min(frame_end - start, size)
+        if high - low == size:
+            segments.append((start, 0, size, _INSIDE))
+        else:
+            segments += (start, 0, size, _WHOLE), (start, low, high, _CUT)
+    return np.array(segments, np.int64)
 
 
 def _choose_segment_size(band: Band, tuning: Tuning) -> int:
@@ -119,10 +189,10 @@ def _choose_segment_size(band: Band, tuning: Tuning) -> int:
             f"--frame-period-ms {math.ceil(1000 * MIN_BINS_PER_CHANNEL / band.channel_width_hz)}"
         )
     channel_count = tuning.sample_rate_hz / band.channel_width_hz
-    if not 16 <= channel_count <= MAX_SEGMENT_SIZE / BINS_PER_CHANNEL:
+    if not MIN_CHANNEL_COUNT <= channel_count <= MAX_SEGMENT_SIZE / BINS_PER_CHANNEL:
         raise InputError(
             f"a sample rate of {tuning.sample_rate_hz:,.0f} Hz spans {channel_count:,.1f} channels "
-            f"of {band.channel_width_hz:,g} Hz, but must span 16 to "
+            f"of {band.channel_width_hz:,g} Hz, but must span {MIN_CHANNEL_COUNT} to "
             f"{MAX_SEGMENT_SIZE // BINS_PER_CHANNEL:,}; `init --band-width-hz` sets their width"
         )
     size = scipy.fft.next_fast_len(round(BINS_PER_CHANNEL * channel_count), real=True)
@@ -143,39 +213,40 @@ def _create_weights(
 
 def _compute_gamma_shape(window: Powers, starts: NDArray[np.int64], bin_count: float) -> float:
     """Return mean² / variance of white noise's power in `bin_count` adjacent bins."""
-    distances = np.arange(1 - math.ceil(bin_count), math.ceil(bin_count))
+    distances = np.arange(-math.ceil(bin_count), math.ceil(bin_count) + 1)
+    # The pairs of bins at each distance, averaged over a channel's alignment with the bins.
+    bin_pairs = np.convolve(
+        np.maximum(bin_count - abs(distances), 0), [1 / 6, 2 / 3, 1 / 6], "same"
+    )
     variance = 0.0
     for lag, shift in enumerate(starts[starts < len(window)]):
         product = window[shift:] * window[: len(window) - shift]
         correlations = np.abs(scipy.fft.fft(product, len(window))[distances]) / (window @ window)
         pair_count = (len(starts) - lag) * (2 if lag else 1)
-        variance += pair_count * (bin_count - np.abs(distances)) @ correlations**2
+        variance += pair_count * bin_pairs @ correlations**2
     return float((len(starts) * bin_count) ** 2 / variance)
 
 
 @compile_cached(nogil=True)
 def _apply_window(
     components: Components,
-    starts: NDArray[np.int64],
+    segments: NDArray[np.int64],
     window: NDArray[np.float32],
-    limits: NDArray[np.float32],
-    segments: NDArray[np.float32],
-) -> int:
-    """Fill `segments`, and return the number of clipped components."""
-    low, high, midpoint, clipped_count = limits[0], limits[1], limits[2], 0
-    for row in range(len(starts)):
-        source, segment = components[2 * starts[row] :], segments[row]
+    midpoint: np.float32,
+    rows: NDArray[np.float32],
+) -> None:
+    for row in range(len(segments)):
+        source, target = components[2 * segments[row, 0] :], rows[row]
         for index in range(len(window)):
-            value = np.float32(source[index])
-            clipped_count += (value <= low) | (value >= high)
-            segment[index] = (value - midpoint) * window[index]
-    return clipped_count
+            target[index] = (np.float32(source[index]) - midpoint) * window[index]
+        target[: 2 * segments[row, 1]] = 0
+        target[2 * segments[row, 2] :] = 0
 
 
 @compile_cached(nogil=True)
-def _add_powers(bins: NDArray[np.float32], powers: Powers) -> None:
+def _add_powers(bins: NDArray[np.float32], segments: NDArray[np.int64], sums: Powers) -> None:
     for row in range(len(bins)):
-        values = bins[row]
+        values, powers = bins[row], sums[segments[row, 3]]
         for index in range(len(powers)):
             real, imaginary = np.float64(values[2 * index]), np.float64(values[2 * index + 1])
             powers[index] += real * real + imaginary * imaginary

@@ -12,22 +12,16 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.ndimage import grey_opening, maximum_filter1d
 from scipy.special import gammainccinv
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.recovery.statistics import Shape, compute_threshold
 from spectrum_watch.sdr.channelizer import Channelizer, Powers, Spectrum
+from spectrum_watch.sdr.noise_floor import NoiseFloor
 
-BLOCK_COUNT = 64
-MIN_BLOCK_SIZE = 16
-MAX_RIPPLE = 10 ** (3 / 10)
-"""A rise of the floor by more, over less than a quarter of the sample rate, is a signal."""
-MAX_TILT = 10 ** (10 / 10)
-"""A floor this far above the lowest in the central 70% of the sample rate is a signal."""
 DYNAMIC_RANGE = 10 ** (80 / 10)
 MIN_THRESHOLD = 10 ** (0.5 / 10)
-"""However long the average, a passband is not flatter than this within one block."""
+"""However long the average, a passband is not flatter than this within 1/64 of the sample rate."""
 MIN_SPILL_RATIO = 10 ** (6 / 10)
 DEFAULT_REJECTION_DB = 30.0
 MAX_EXCEEDANCE_RATE = 0.02
@@ -64,6 +58,8 @@ class Detector:
         self._band_slice = slice(
             max(-self._first_channel, 0), max(band.channel_count - self._first_channel, 0)
         )
+        self._floor = NoiseFloor(channelizer.is_complete, channelizer.gamma_shape)
+        self._frame_share = channelizer.frame_share
         self._leakage = 10 ** (-rejection_db / 10)
         # A map's detection limit follows the residual, and assumes that no power is lost. This
         # dither puts it at about three times the threshold's excess, where COMPENSATION suffices.
@@ -76,18 +72,24 @@ class Detector:
         if is_shared:
             rate = SHARED_EXCEEDANCE_RATE / band.channel_count
             gamma_shape *= SHARED_SHAPE_FACTOR
-        self.threshold: float = max(gammainccinv(gamma_shape, rate) / gamma_shape, MIN_THRESHOLD)
-        """Relative to the noise floor."""
+        threshold = max(gammainccinv(gamma_shape, rate) / gamma_shape, MIN_THRESHOLD)
+        self._min_excess_ratio = threshold * self._floor.unevenness - 1
+        self.threshold: float = 1 + self._min_excess_ratio / self._frame_share
+        """The frame's power that passes, relative to the noise floor."""
         self._dither_ratio = (self.threshold - 1) / listed_ratio
 
     def detect_channels(self, spectrum: Spectrum) -> Detection:
         powers, band_slice = spectrum.powers, self._band_slice
-        floor = self._estimate_floor(powers) / self._median
+        floor = self._floor.estimate_medians(powers, self.threshold) / self._median
         floor = np.maximum(floor, spectrum.peak_power / DYNAMIC_RANGE)[band_slice]
+        floor += spectrum.clipping.distortion_power / min(self._min_excess_ratio, 1)
         # The I/Q image, and the phase noise of the adjacent channels.
         sources = spectrum.mirrored_powers + np.convolve(powers, [1, 0, 1], "same")
         own_powers = _remove_main_lobes(spectrum.half_powers) - self._leakage * sources
-        excess = own_powers[band_slice] - floor
+        excess = np.minimum(
+            (own_powers[band_slice] - floor) / self._frame_share,
+            spectrum.frame_powers[band_slice] - floor,
+        )
         min_excess = (self.threshold - 1) * floor
         indices = np.flatnonzero(excess > min_excess)
         return Detection(
@@ -96,19 +98,6 @@ class Detector:
             math.sqrt(self._dither_ratio * floor.max()),
             zlib.crc32(powers.data),
         )
-
-    def _estimate_floor(self, powers: Powers) -> Powers:
-        """Return the median noise power of each channel."""
-        count = min(BLOCK_COUNT, max(len(powers) // MIN_BLOCK_SIZE, 1))
-        edges, size = np.arange(count + 1) * len(powers) // count, len(powers) // count
-        blocks = powers[edges[:-1, None] + np.arange(size)]
-        medians = np.partition(blocks, size // 2)[:, size // 2]
-        margin = round(0.15 * count)
-        limit = MAX_TILT * medians[margin : count - margin].min()
-        baseline = grey_opening(medians, count // 4 | 1)
-        floor = np.minimum(medians, np.minimum(MAX_RIPPLE * baseline, limit))
-        # The block with a filter's edge has the stopband's median, but also passband channels.
-        return np.repeat(maximum_filter1d(floor, 3), np.diff(edges))
 
 
 def _remove_main_lobes(half_powers: Powers) -> Powers:

@@ -1,21 +1,23 @@
 """Reads SigMF recordings and raw sample files, and cuts them into frames."""
 
+import bisect
+import hashlib
+import itertools
+import json
 import math
-import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
 import numpy as np
-import sigmf
 from msgspec import Meta, Struct
-from numpy.typing import NDArray
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.sdr.samples import Components, SampleFrame, Tuning, parse_datatype
+from spectrum_watch.sdr.sigmf_files import Bytes, RecordingFiles, find_recording_files, map_file
 
 MAX_TIME_ERROR_S = 0.002
 """A capture whose time is this close to the end of the previous one continues it."""
@@ -23,13 +25,31 @@ MAX_TIME_ERROR_S = 0.002
 Count = Annotated[int, Meta(ge=0)]
 
 
-class Segment(NamedTuple):
-    """Consecutive samples with one tuning."""
+class Segment:
+    """Consecutive samples with one tuning. Headers may separate them in the file."""
 
-    start_s: float
-    """Since the recording's first sample."""
-    tuning: Tuning
-    components: Components
+    def __init__(self, start_s: float, tuning: Tuning, components: Components) -> None:
+        self.start_s = start_s
+        """Since the recording's first sample."""
+        self.tuning = tuning
+        self._parts, self._offsets = [components], [0, len(components)]
+
+    @property
+    def sample_count(self) -> int:
+        return self._offsets[-1] // 2
+
+    def append_components(self, components: Components) -> None:
+        self._parts.append(components)
+        self._offsets.append(self._offsets[-1] + len(components))
+
+    def read_samples(self, start: int, end: int) -> Components:
+        first_index = bisect.bisect_right(self._offsets, 2 * start) - 1
+        parts = [
+            self._parts[index][max(2 * start - offset, 0) : 2 * end - offset]
+            for index in range(first_index, bisect.bisect_left(self._offsets, 2 * end))
+            for offset in [self._offsets[index]]
+        ]
+        return parts[0] if len(parts) == 1 else np.concatenate(parts)
 
 
 class Overrides(NamedTuple):
@@ -63,6 +83,8 @@ class _Global(Struct, rename="core:{}".format):
     offset: Count = 0
     trailing_bytes: Count = 0
     extensions: list[_Extension] = []
+    dataset: str | None = None
+    sha512: str | None = None
 
 
 class _Capture(Struct, rename="core:{}".format):
@@ -71,6 +93,8 @@ class _Capture(Struct, rename="core:{}".format):
     time: datetime | None = msgspec.field(default=None, name="core:datetime")
     global_index: Count | None = None
     header_bytes: Count = 0
+    sample_rate: float | None = msgspec.field(default=None, name="sdrangel:sample_rate")
+    """SDRangel appends sessions to a recording, whose `core:sample_rate` is that of the first."""
 
 
 class _Annotation(Struct, rename="core:{}".format):
@@ -85,7 +109,7 @@ class _Metadata(Struct, rename={"header": "global"}):
 
 
 def open_raw_file(path: Path, dtype: np.dtype[Any], tuning: Tuning) -> list[Segment]:
-    data = _map_file(path)
+    data = map_file(path)
     if remainder := len(data) % (2 * dtype.itemsize):
         raise InputError(
             f"{path} is truncated, or has another --format: its last sample has {remainder} of "
@@ -97,63 +121,68 @@ def open_raw_file(path: Path, dtype: np.dtype[Any], tuning: Tuning) -> list[Segm
 def open_recording(path: Path, overrides: Overrides) -> list[Segment]:
     """Open a metadata file, a dataset file or an archive, and verify its checksum if it has one."""
     try:
-        with warnings.catch_warnings(action="ignore"):  # `_check_metadata` makes errors of them.
-            warnings.filterwarnings("error", "Data source does not contain an integer number")
-            recording = sigmf.fromfile(path, skip_checksum=True)
-            if not isinstance(recording, sigmf.SigMFFile):
-                raise InputError("it is a collection; name one of its recordings")
-            if recording.get_global_field("core:sha512"):
-                recording = sigmf.fromfile(path)
-        metadata = msgspec.convert(recording.ordered_metadata(), _Metadata)
-        return _split_captures(metadata, _get_dataset(recording, metadata), overrides)
-    except UserWarning:
-        cause = "it is truncated: its last sample is incomplete"
-    except Exception as error:  # The library passes on those of its parsers and decompressors.
-        cause = f"it has no key {error}" if isinstance(error, KeyError) else str(error)
-        cause = cause.partition("\n")[0]
+        files = find_recording_files(path)
+        document = json.loads(files.metadata)
+        metadata = msgspec.convert(document, _Metadata)
+        _check_capture_rates(document["captures"], metadata)
+        return _split_captures(metadata, _read_dataset(files, metadata.header), overrides)
+    except Exception as error:  # Each parser and decompressor has its own types.
+        cause = str(error).partition("\n")[0]
     raise InputError(f"cannot read {path} as a SigMF recording: {cause}")
 
 
 def iterate_frames(
-    band: Band, segments: list[Segment], start_time: float, min_frame: int = 0
+    band: Band,
+    segments: list[Segment],
+    start_time: float,
+    min_frame: int = 0,
+    margin_counts: Mapping[Tuning, int] | None = None,
 ) -> Iterator[SampleFrame]:
-    """Yield each frame that one segment covers, if the first sample is at the Unix `start_time`."""
+    """Yield each frame that one segment covers, with its tuning's margin of samples at each end.
+
+    The recording's first sample is at the Unix `start_time`.
+    """
     first_frame = round(start_time * 1000 / band.frame_period_ms)
     phase_s = round(start_time - band.get_start_time(first_frame), 6)  # The precision of its float.
-    for start_s, tuning, components in segments:
-        sample_count, start_s = tuning.count_frame_samples(band.frame_period_ms), start_s + phase_s
-        index = math.ceil(round(start_s * 1000 / band.frame_period_ms, 9))
-        index = max(index, min_frame - first_frame)
-        while True:
+    for segment in segments:
+        tuning, start_s = segment.tuning, segment.start_s + phase_s
+        sample_count = tuning.count_frame_samples(band.frame_period_ms)
+        margin_count = margin_counts[tuning] if margin_counts else 0
+        first_index = math.ceil(round(start_s * 1000 / band.frame_period_ms, 9))
+        for index in itertools.count(max(first_index, min_frame - first_frame)):
             start = max(round((band.get_start_time(index) - start_s) * tuning.sample_rate_hz), 0)
-            if 2 * (start + sample_count) > len(components):
+            if (end := start + sample_count + margin_count) > segment.sample_count:
                 break
-            frame_components = components[2 * start : 2 * (start + sample_count)]
-            yield SampleFrame(first_frame + index, tuning, frame_components)
-            index += 1
+            if start >= margin_count:
+                components = segment.read_samples(start - margin_count, end)
+                yield SampleFrame(first_frame + index, tuning, components)
 
 
-def _map_file(path: Path) -> NDArray[np.uint8]:
-    if not path.stat().st_size:
-        raise InputError(f"{path} is empty")
-    return np.asarray(np.memmap(path, np.uint8, "r"))
+def _read_dataset(files: RecordingFiles, header: _Global) -> Bytes:
+    """Return the bytes before the trailer."""
+    name = header.dataset or files.dataset_name
+    if (data := files.read_file(name)) is None:
+        raise InputError(f"its {name} file is missing")
+    if header.sha512 and hashlib.sha512(data.data).hexdigest() != header.sha512.lower():
+        raise InputError(f"its core:sha512 hash does not match {name}")
+    return data[: max(len(data) - header.trailing_bytes, 0)]
 
 
-def _get_dataset(recording: sigmf.SigMFFile, metadata: _Metadata) -> NDArray[np.uint8]:
-    """Return the bytes from the first sample. The library's reader converts on one thread."""
-    if recording.data_buffer is not None:
-        data = np.frombuffer(recording.data_buffer.getbuffer(), np.uint8)
-    elif recording.data_file is not None:
-        data = _map_file(Path(recording.data_file))
-    else:
-        raise InputError("its .sigmf-data file is missing")
-    if recording.data_size_bytes is not None:  # It is a member of an archive.
-        return data[recording.data_offset :][: recording.data_size_bytes]
-    header_bytes = metadata.captures[0].header_bytes if metadata.captures else 0
-    return data[header_bytes : max(len(data) - metadata.header.trailing_bytes, 0)]
+def _check_capture_rates(captures: list[dict[str, Any]], metadata: _Metadata) -> None:
+    """The specification has one rate per recording. Refuse another that no known writer states."""
+    for index, (fields, capture) in enumerate(zip(captures, metadata.captures, strict=True)):
+        expected = capture.sample_rate or metadata.header.sample_rate
+        for key, value in fields.items():
+            if key.endswith(":sample_rate") and expected is not None and value != expected:
+                raise InputError(
+                    f"its sample rate is ambiguous: capture {index} has {key} {value!r}, "
+                    f"expected {expected:.0f}"
+                )
 
 
-def _check_metadata(metadata: _Metadata, byte_count: int, sample_bytes: int) -> None:
+def _check_metadata(
+    metadata: _Metadata, byte_count: int, sample_bytes: int, first_sample: int
+) -> None:
     header, starts = metadata.header, [capture.sample_start for capture in metadata.captures]
     if header.num_channels != 1:
         raise InputError(f"it interleaves {header.num_channels} channels, expected 1")
@@ -161,39 +190,44 @@ def _check_metadata(metadata: _Metadata, byte_count: int, sample_bytes: int) -> 
         raise InputError(f"it requires the extension {names[0]!r}")
     if starts != sorted(starts):
         raise InputError("its captures are not in the order of core:sample_start")
-    byte_count -= sum(capture.header_bytes for capture in metadata.captures[1:])
-    sample_count, remainder = divmod(byte_count, sample_bytes)
+    byte_count -= sum(capture.header_bytes for capture in metadata.captures)
+    sample_count, remainder = divmod(max(byte_count, 0), sample_bytes)
     if remainder:
         raise InputError(
-            f"it is truncated: its last sample has {remainder} of {sample_bytes} bytes"
+            f"it is truncated: its last sample is incomplete, with {remainder} of {sample_bytes} "
+            "bytes"
         )
     ends = [item.sample_start + item.sample_count for item in metadata.annotations]
-    if (described_count := max([0, *starts, *ends]) - header.offset) > sample_count:
+    if (described_count := max([0, *starts, *ends]) - first_sample) > sample_count:
         raise InputError(
             f"it is truncated: it has {sample_count:,} samples, but its metadata describes "
             f"{described_count:,}"
         )
 
 
-def _split_captures(
-    metadata: _Metadata, data: NDArray[np.uint8], overrides: Overrides
-) -> list[Segment]:
+def _split_captures(metadata: _Metadata, data: Bytes, overrides: Overrides) -> list[Segment]:
     """Join the captures that continue one another, and keep the gaps between the others."""
-    header, captures = metadata.header, metadata.captures or [_Capture()]
+    header, captures = metadata.header, metadata.captures or [_Capture(metadata.header.offset)]
     dtype = parse_datatype(header.datatype)
     sample_bytes = 2 * dtype.itemsize
-    _check_metadata(metadata, len(data), sample_bytes)
-    # Some writers count sample_start from core:offset, and others from 0.
-    first_sample = header.offset if captures[0].sample_start >= header.offset else 0
+    # Some writers count indices from core:offset, and others from 0.
+    first_index = min(
+        [captures[0].sample_start, *(item.sample_start for item in metadata.annotations)]
+    )
+    first_sample = header.offset if first_index >= header.offset else 0
+    _check_metadata(metadata, len(data), sample_bytes, first_sample)
+    if overrides.sample_rate_hz and len({capture.sample_rate for capture in captures} - {None}) > 1:
+        raise InputError("its captures have different sample rates, so --sample-rate is ambiguous")
     segments: list[Segment] = []
-    header_bytes, first_byte, end_s = -captures[0].header_bytes, 0, 0.0
+    header_bytes, end_s = 0, 0.0
     origin: datetime | None = None
     for previous, capture, following in zip(
         [None, *captures[:-1]], captures, [*captures[1:], None], strict=True
     ):
         if capture.frequency is None and previous:
             capture.frequency = previous.frequency
-        tuning = overrides.create_tuning(header.sample_rate, capture.frequency)
+        sample_rate_hz = capture.sample_rate or header.sample_rate
+        tuning = overrides.create_tuning(sample_rate_hz, capture.frequency)
         start_s = end_s
         if previous and capture.global_index is not None:
             lost_count = capture.global_index - capture.sample_start
@@ -210,10 +244,9 @@ def _split_captures(
         end = len(data)
         if following:
             end = start + (following.sample_start - capture.sample_start) * sample_bytes
-        if segments and (segments[-1].tuning, end_s, 0) == (tuning, start_s, capture.header_bytes):
-            segments[-1] = segments[-1]._replace(components=data[first_byte:end].view(dtype))
+        if segments and (segments[-1].tuning, end_s) == (tuning, start_s):
+            segments[-1].append_components(data[start:end].view(dtype))
         else:
-            first_byte = start
             segments.append(Segment(start_s, tuning, data[start:end].view(dtype)))
         end_s = start_s + (end - start) / sample_bytes / tuning.sample_rate_hz
     return segments

@@ -1,77 +1,146 @@
-"""Derives the time of a stream's samples from their arrival times. No I/O.
+"""Derives the time of a stream's samples from their arrival times, and verifies their rate. No I/O.
 
 A read's offset is its arrival time minus the duration of all samples so far. Buffering and jitter
-only raise it, so its minimum is the time of sample 0, which follows the sample clock's drift. Lost
-samples raise it for good. A read at the known minimum therefore proves that none was lost before
-it, and no sample gets a time without that proof.
+only raise it, so its minimum is the time of sample 0. Lost samples raise it for good. A read at the
+known minimum therefore proves that none was lost before it, and no sample gets a time without that
+proof. Between losses the minimum drifts by the error of the sample rate, which would also move
+every carrier's frequency. So no sample gets a time unless that drift is an oscillator's.
 """
 
+import itertools
 import math
+import statistics
+from collections import deque
+from typing import NamedTuple
 
 from spectrum_watch.errors import InputError
 
 WINDOW_S = 0.25
+DRIFT_WINDOW_COUNT = 16
 MAX_UNCONFIRMED_S = 2.0
-RATE_INTERVAL_S = 3.0
-MAX_RATE_ERROR = 0.02
+MAX_RATE_ERROR = 0.001
+MIN_TOLERANCE_S = 0.0005
+MIN_BLOCK_GAP_S = 0.0001
+"""Closer reads are parts of one block."""
+MAX_JITTER_S = 0.005
+"""Of a window's minimum, times its number of blocks. It is not taken for a change of the rate."""
+RATE_INTERVAL_S = 2.0
+RATE_INTERVAL_COUNT = 3
+
+
+class _Read(NamedTuple):
+    offset_s: float
+    position_s: float
+    """The duration of all samples so far."""
+
+
+_NO_READ = _Read(math.inf, math.nan)
 
 
 class SampleClock:
-    """`tolerance_s` bounds the error of a sample's time, apart from a constant latency."""
+    """`max_tolerance_s` bounds the error of a sample's time, apart from a constant latency."""
 
-    def __init__(self, sample_rate_hz: float, tolerance_s: float) -> None:
+    def __init__(self, sample_rate_hz: float, max_tolerance_s: float) -> None:
         self.origin: float | None = None
         """The Unix time of sample 0, as it applies from `first_index`. None while unknown."""
         self.first_index = 0
         """Earlier samples will never have a time."""
         self.confirmed_index = 0
         """The samples from `first_index` up to this one have a time."""
-        self._sample_rate_hz, self._tolerance_s = sample_rate_hz, tolerance_s
-        self._window_start = self._previous_minimum = math.nan
-        self._minimum = math.inf
-        self._first_read: tuple[int, float] | None = None
-        self._has_locked = self._is_origin_new = self._was_rate_wrong = False
+        self._sample_rate_hz = sample_rate_hz
+        self._max_tolerance_s = self._tolerance_s = max_tolerance_s
+        """An SDR loses whole blocks, so this falls to half of the time between two."""
+        self._window_start = self._read_time = math.nan
+        self._block_count, self._minimum = 0, _NO_READ
+        self._minima: deque[_Read] = deque(maxlen=DRIFT_WINDOW_COUNT)
+        """Those of the last windows, since the last step between two of them."""
+        self._interval_start = math.nan, math.nan
+        self._interval_minima = deque([_NO_READ], maxlen=RATE_INTERVAL_COUNT)
+        self._confirmed_count = self._interval_confirmed_count = 0
+        self._is_origin_new = False
+        self.rate_ratio = math.nan
+        """The rate of arrival over the stated one, in the last few seconds."""
 
     def observe_read(self, end_index: int, now: float) -> None:
         """Note that the samples before `end_index` had arrived at the Unix time `now`."""
-        offset = now - end_index / self._sample_rate_hz
+        position_s = end_index / self._sample_rate_hz
+        read = _Read(now - position_s, position_s)
         if not 0 <= now - self._window_start < WINDOW_S:
             self._close_window(now)
-        self._minimum = min(self._minimum, offset)
+        self._minimum = min(self._minimum, read)
+        is_new_block = not 0 <= now - self._read_time < MIN_BLOCK_GAP_S
+        self._block_count, self._read_time = max(self._block_count + is_new_block, 1), now
         if self.origin is not None and (
-            offset < self.origin - self._tolerance_s
+            read.offset_s < self.origin - self._max_tolerance_s
             or end_index - self.confirmed_index > MAX_UNCONFIRMED_S * self._sample_rate_hz
         ):
             self.origin = None
         if self.origin is None or self._is_origin_new:  # A loss may precede this read.
             self.first_index = self.confirmed_index = end_index
-        if self.origin is None:
-            self._check_rate(end_index, now)
-        elif offset <= self.origin + self._tolerance_s:
-            self.origin, self.confirmed_index = min(self.origin, offset), end_index
-            self._has_locked, self._is_origin_new = True, False
+        if self.origin is not None and read.offset_s <= self.origin + self._tolerance_s:
+            self._confirmed_count += end_index - self.confirmed_index
+            self.origin, self.confirmed_index = min(self.origin, read.offset_s), end_index
+            self._is_origin_new = False
+        self._check_rate(read, now)
 
     def _close_window(self, now: float) -> None:
         """Two windows with the same minimum have no backlog, which would be draining."""
-        minimum = self._minimum
-        if abs(minimum - self._previous_minimum) <= self._tolerance_s:
-            minimum = min(minimum, self._previous_minimum)
-            if self.origin is None or abs(minimum - self.origin) > self._tolerance_s:
-                self._is_origin_new = True
-            self.origin = minimum
-        self._window_start, self._previous_minimum, self._minimum = now, self._minimum, math.inf
-
-    def _check_rate(self, end_index: int, now: float) -> None:
-        """Refuse a stream that has never had the stated rate. One stall spoils one interval."""
-        first_index, first_time = self._first_read = self._first_read or (end_index, now)
-        duration_s, elapsed_s = (end_index - first_index) / self._sample_rate_hz, now - first_time
-        if self._has_locked or max(duration_s / 4, elapsed_s) < RATE_INTERVAL_S:
+        minimum, minima, block_count = self._minimum, self._minima, self._block_count
+        if (duration_s := now - self._window_start) > 0:
+            tolerance_s = max(duration_s / block_count / 2, MIN_TOLERANCE_S)
+            self._tolerance_s = min(self._tolerance_s, tolerance_s)
+        self._window_start, self._block_count, self._minimum = now, 0, _NO_READ
+        if minima and abs(minimum.offset_s - minima[-1].offset_s) > self._tolerance_s:
+            minima.clear()
+        if minimum is not _NO_READ and not (minima and minimum.position_s == minima[-1].position_s):
+            minima.append(minimum)
+        if len(minima) < 2:
             return
-        self._first_read = None
-        was_wrong = self._was_rate_wrong
-        self._was_rate_wrong = abs(duration_s - elapsed_s) > MAX_RATE_ERROR * elapsed_s
-        if was_wrong and self._was_rate_wrong:
+        offsets_s, positions_s = zip(*minima, strict=True)
+        drift = statistics.linear_regression(positions_s, offsets_s).slope
+        excess_s = (abs(drift) - MAX_RATE_ERROR) * (positions_s[-1] - positions_s[0])
+        if excess_s > (
+            MIN_TOLERANCE_S + MAX_JITTER_S / block_count if self._confirmed_count else 0
+        ):
+            self.origin = None
+            return
+        origin = min(offsets_s[-2:])
+        if self.origin is None or abs(origin - self.origin) > self._tolerance_s:
+            self._is_origin_new = True
+        self.origin = origin
+
+    def _check_rate(self, read: _Read, now: float) -> None:
+        """Refuse a stream that has not had the stated rate since its start.
+
+        One stall or clock step spoils only one of the two ratios between three intervals.
+        """
+        minima, (start_time, start_position_s) = self._interval_minima, self._interval_start
+        minima[-1] = min(minima[-1], read)
+        if math.isnan(start_time):
+            self._interval_start = now, read.position_s
+        if (
+            not max(abs(now - start_time), (read.position_s - start_position_s) / 4)
+            >= RATE_INTERVAL_S
+        ):
+            return
+        ratios = [_compute_rate_ratio(*pair) for pair in itertools.pairwise(minima)] or [math.nan]
+        self.rate_ratio = ratios[-1]
+        is_wrong = len(minima) == RATE_INTERVAL_COUNT and (
+            min(ratios) > 1 + MAX_RATE_ERROR or max(ratios) < 1 - MAX_RATE_ERROR
+        )
+        is_new_stream = self._confirmed_count < RATE_INTERVAL_S * self._sample_rate_hz
+        if is_wrong and is_new_stream and self._confirmed_count == self._interval_confirmed_count:
             raise InputError(
-                f"{duration_s:.1f} s of samples arrived in {elapsed_s:.1f} s: check --sample-rate "
-                "and --format. To play a file, name it instead of piping it"
+                f"the samples arrive at {self.rate_ratio:.2%} of the stated rate: check "
+                "--sample-rate and --format, and whether the SDR loses samples. To play a file, "
+                "name it instead of piping it"
             )
+        self._interval_start = now, read.position_s
+        self._interval_confirmed_count = self._confirmed_count
+        minima.append(_NO_READ)
+
+
+def _compute_rate_ratio(first: _Read, second: _Read) -> float:
+    duration_s = second.position_s - first.position_s
+    elapsed_s = duration_s + second.offset_s - first.offset_s
+    return duration_s / elapsed_s if elapsed_s else math.inf

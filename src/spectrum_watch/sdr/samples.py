@@ -47,6 +47,7 @@ class SampleFrame(NamedTuple):
     frame: int
     tuning: Tuning
     components: Components
+    """They include the margins that the `Channelizer` needs of the adjacent frames."""
 
 
 def parse_datatype(datatype: str) -> np.dtype[Any]:

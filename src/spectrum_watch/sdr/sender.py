@@ -23,7 +23,7 @@ from spectrum_watch.sdr.detector import Detection, Detector, Projector
 from spectrum_watch.sdr.samples import SampleFrame, Tuning
 
 MAX_CLIPPED_SHARE = 0.01
-"""Beyond this, intermodulation products would be listed as channels."""
+"""Less clipping raises the noise floor by a bound of its intermodulation products."""
 MAX_QUEUED_FRAME_COUNT = 256
 POLL_PERIOD_S = 0.1
 PROGRESS_TIMEOUT_S = 3.0
@@ -151,7 +151,7 @@ class Sender:
             return "overloaded"
         channelizer, detector = self._analysers[item.tuning]
         spectrum = channelizer.measure_spectrum(item.components)
-        if spectrum.clipped_share > MAX_CLIPPED_SHARE:
+        if spectrum.clipping.share > MAX_CLIPPED_SHARE:
             return "clipped"
         return detector.detect_channels(spectrum)
 

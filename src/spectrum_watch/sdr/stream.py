@@ -4,6 +4,7 @@ import fcntl
 import logging
 import math
 import os
+import select
 import time
 from collections import deque
 from collections.abc import Iterator
@@ -14,10 +15,13 @@ import numpy as np
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
-from spectrum_watch.sdr.sample_clock import SampleClock
+from spectrum_watch.sdr.sample_clock import MAX_RATE_ERROR, SampleClock
 from spectrum_watch.sdr.samples import SampleFrame, Tuning
 
 READ_BYTES = 1 << 20
+POLL_PERIOD_MS = 500
+MAX_BLOCK_S = 2.0
+SILENCE_TIMEOUT_S, WARNING_PERIOD_S = 5.0, 10.0
 MIN_TOLERANCE_S, MAX_TOLERANCE_S = 0.002, 0.02
 
 logger = logging.getLogger(__name__)
@@ -26,7 +30,12 @@ logger = logging.getLogger(__name__)
 class StreamFramer:
     """Each frame starts at its own time, so a drifting sample clock accumulates no error."""
 
-    def __init__(self, band: Band, tuning: Tuning, dtype: np.dtype[Any]) -> None:
+    def __init__(
+        self, band: Band, tuning: Tuning, dtype: np.dtype[Any], margin_count: int = 0
+    ) -> None:
+        """Each frame comes with `margin_count` samples of each adjacent one."""
+        self._margin_count = margin_count
+        self.silence_timeout_s = SILENCE_TIMEOUT_S + 3 * band.frame_period_ms / 1000
         self._band, self._tuning, self._dtype = band, tuning, dtype
         self._sample_bytes = 2 * dtype.itemsize
         tolerance_s = min(max(band.frame_period_ms / 2000, MIN_TOLERANCE_S), MAX_TOLERANCE_S)
@@ -35,6 +44,15 @@ class StreamFramer:
         """Each with its byte offset in the stream."""
         self._byte_count = 0
         self._next_frame: int | None = None
+
+    def describe_silence(self) -> str:
+        """Return the likely reason why chunks complete no frame."""
+        if abs((ratio := self._clock.rate_ratio) - 1) > MAX_RATE_ERROR:
+            return (
+                f"the samples arrive at {ratio:.2%} of the stated rate; check --sample-rate and "
+                "--format, and whether the SDR loses samples or this machine's clock is slewed"
+            )
+        return "the samples arrive too irregularly to verify their time and rate"
 
     def add_chunk(self, chunk: bytes, now: float) -> list[SampleFrame]:
         """Return the frames that the arrival of `chunk` at the Unix time `now` completes."""
@@ -48,11 +66,14 @@ class StreamFramer:
                 logger.warning("samples were lost or the clock stepped; measuring their time again")
             self._next_frame = None
         frames, start = [], clock.first_index
-        sample_count = self._tuning.count_frame_samples(band.frame_period_ms)
+        margin_count = self._margin_count
+        sample_count = self._tuning.count_frame_samples(band.frame_period_ms) + 2 * margin_count
         while clock.origin is not None and clock.confirmed_index > clock.first_index:
             if self._next_frame is None:
-                self._next_frame = band.get_frame(clock.origin + clock.first_index / rate_hz) + 1
+                first_time = clock.origin + (clock.first_index + margin_count) / rate_hz
+                self._next_frame = band.get_frame(first_time) + 1
             start = math.ceil((band.get_start_time(self._next_frame) - clock.origin) * rate_hz)
+            start -= margin_count
             start = max(start, clock.first_index, -(-self._chunks[0][0] // self._sample_bytes))
             if start + sample_count > clock.confirmed_index:
                 break
@@ -84,6 +105,21 @@ class StreamFramer:
 def read_stream(descriptor: int, framer: StreamFramer) -> Iterator[SampleFrame]:
     with suppress(OSError):  # It is not a pipe, or the user's pipes have used up their quota.
         fcntl.fcntl(descriptor, fcntl.F_SETPIPE_SZ, READ_BYTES)
-    while chunk := os.read(descriptor, READ_BYTES):
-        yield from framer.add_chunk(chunk, time.time())
+    poller = select.poll()
+    poller.register(descriptor, select.POLLIN)
+    chunk_time = frame_time = time.monotonic()
+    warning_time = frame_time + framer.silence_timeout_s
+    while True:
+        if poller.poll(POLL_PERIOD_MS):
+            if not (chunk := os.read(descriptor, READ_BYTES)):
+                break
+            frames, chunk_time = framer.add_chunk(chunk, time.time()), time.monotonic()
+            if frames:
+                frame_time, warning_time = chunk_time, chunk_time + framer.silence_timeout_s
+            yield from frames
+        if (now := time.monotonic()) > warning_time:
+            is_idle = now - chunk_time > MAX_BLOCK_S
+            reason = "no samples arrive; check the SDR" if is_idle else framer.describe_silence()
+            logger.warning("nothing has been sent for %.0f s: %s", now - frame_time, reason)
+            warning_time = now + WARNING_PERIOD_S
     framer.check_end()

@@ -56,16 +56,18 @@ class SyntheticSdr:
     Carriers lie on the multiples of the frame rate, and `Defects.error_hz` moves them off those.
     """
 
-    def __init__(self, band: Band, tuning: Tuning, defects: Defects = TYPICAL_DEFECTS) -> None:
-        self._tuning, self._defects = tuning, defects
+    def __init__(
+        self, band: Band, tuning: Tuning, defects: Defects = TYPICAL_DEFECTS, margin_count: int = 0
+    ) -> None:
+        """The carriers continue for `margin_count` samples before and after each frame."""
+        self._tuning, self._defects, self._margin_count = tuning, defects, margin_count
         size = tuning.count_frame_samples(band.frame_period_ms)
         self._bin_hz = tuning.sample_rate_hz / size
         self._channel_noise = 2 * band.channel_width_hz / self._bin_hz
-        positions = scipy.fft.fftfreq(size)
-        gains_db = defects.tilt_db * positions + defects.ripple_db * np.cos(12 * np.pi * positions)
-        gains_db -= defects.edge_db * np.abs(2 * positions) ** 10
-        self._gains = (defects.noise_deviation * 10 ** (gains_db / 20)).astype(np.float32)
-        phases = 2 * np.pi * defects.error_hz / tuning.sample_rate_hz * np.arange(size)
+        self._gains = _compute_gains(defects, size)
+        total_size = size + 2 * margin_count
+        self._noise_gains = _compute_gains(defects, scipy.fft.next_fast_len(total_size))
+        phases = 2 * np.pi * defects.error_hz / tuning.sample_rate_hz * np.arange(total_size)
         self._rotation = np.exp(1j * phases).astype(np.complex64)
         self._dc = defects.noise_deviation * math.sqrt(self._channel_noise / size)
         self._dc *= 10 ** (defects.dc_db / 20)
@@ -73,7 +75,9 @@ class SyntheticSdr:
     def generate_frame(
         self, generator: np.random.Generator, carriers: Carriers
     ) -> NDArray[np.int8]:
-        bins = generator.standard_normal(2 * len(self._gains), np.float32).view(np.complex64)
+        gains = self._noise_gains if self._margin_count else self._gains
+        noise = generator.standard_normal(2 * len(gains), np.float32).view(np.complex64)
+        bins = np.zeros(len(self._gains), np.complex64) if self._margin_count else noise
         counts = np.maximum(np.round(carriers.widths_hz / self._bin_hz), 1).astype(np.int64)
         offsets = (carriers.frequencies_hz - self._tuning.centre_hz) / self._bin_hz
         firsts = np.round(offsets - (counts - 1) / 2).astype(np.int64)
@@ -83,12 +87,22 @@ class SyntheticSdr:
         np.add.at(bins, indices, np.repeat(amplitudes, counts) * phasors)
         bins *= self._gains
         samples = scipy.fft.ifft(bins, norm="ortho", overwrite_x=True)
+        if self._margin_count:  # The carriers are periodic, but the noise must not be.
+            samples = np.pad(samples, self._margin_count, "wrap")
+            samples += scipy.fft.ifft(noise * gains, norm="ortho")[: len(samples)]
         samples *= self._rotation
         samples += self._dc
         image = 10 ** (self._defects.image_db / 20)
         samples.imag *= (1 - image) / (1 + image)
         components = samples.view(np.float32)
         return np.asarray(np.rint(components, out=components).clip(-128, 127), np.int8)
+
+
+def _compute_gains(defects: Defects, size: int) -> NDArray[np.float32]:
+    positions = scipy.fft.fftfreq(size)
+    gains_db = defects.tilt_db * positions + defects.ripple_db * np.cos(12 * np.pi * positions)
+    gains_db -= defects.edge_db * np.abs(2 * positions) ** 10
+    return np.asarray(defects.noise_deviation * 10 ** (gains_db / 20), np.float32)
 
 
 class SdrArray:
@@ -110,7 +124,8 @@ class SdrArray:
                 OVERSAMPLING * width_hz, band.start_hz + width_hz * generator.uniform(0.48, 0.52)
             )
             defects = Defects(error_hz=generator.uniform(-0.1, 0.1) * band.channel_width_hz)
-            channelizer = Channelizer(band, tuning)
+            # Each frame is synthesized alone, and no carrier starts or ends within one.
+            channelizer = Channelizer(band, tuning, has_margins=False)
             self._front_ends.append(
                 (
                     SyntheticSdr(band, tuning, defects),
