@@ -504,7 +504,6 @@ def test_correct_frames_between_two_equal_steps_stay_valid():
     assert driver.ingest.classify_span(*frames) is Outcome.STORED
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/runs-took-other-frames.md")
 def test_early_frame_just_before_a_suspension_is_not_proven_by_the_backlog_after_it():
     """The receiver sees the same if the frame was correct and started that backlog."""
     driver = IngestDriver(is_time_known=False)

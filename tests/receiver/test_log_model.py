@@ -98,7 +98,7 @@ class LogModel:
 
     def start_commit(self):
         self.has_refused = False
-        self.writes = self.store.discard_frames(self.closed, is_configuration_confirmed=True)
+        self.writes = self.store.discard_frames(self.closed, self.closed, True)
         self.writes += self.commit.prepare_writes(self.closed, FrameSet())
         # A cache, which `test_matrix_analysis.py` damages.
         self.writes = [item for item in self.writes if not item.file_name.startswith(ANALYSIS_FILE)]

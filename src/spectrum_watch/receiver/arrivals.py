@@ -50,11 +50,14 @@ class Arrivals:
         """A backlog passes an offset twice if it stalls there, with at most this many frames."""
         self._set_runs(runs)
 
-    def add_frames(self, first_frame: int, end_frame: int, now: float) -> None:
-        """Record unproven frames, of which the last had arrived by `now`.
+    def add_frames(self, first_frame: int, end_frame: int, now: float | None) -> None:
+        """Record unproven frames, of which the last had arrived by `now`, if that is known.
 
         A frame that an earlier run lists is proven only when both runs are.
         """
+        if now is None:
+            self._set_runs([*self.runs, Run(first_frame, end_frame)])
+            return
         runs, offset_s = self.runs, (end_frame - 1) * self._frame_period_s - now
         run = Run(first_frame, end_frame, offset_s, now)
         while runs and (last := runs[-1]).end_frame <= run.first_frame and not last.is_early:
@@ -78,6 +81,11 @@ class Arrivals:
         if is_backlog := bool(self.runs) and self._is_backlog(self.runs[-1], offset_s, now):
             self.runs[-1] = self.runs[-1]._replace(offset_s=offset_s, measured_at=now)
         return is_backlog
+
+    def discard_offsets(self) -> None:
+        """Call after a suspension of unknown length. It can make an early run seem punctual."""
+        if any(run.offset_s is not None for run in self.runs):
+            self._set_runs([run._replace(offset_s=None, measured_at=0.0) for run in self.runs])
 
     def remove_frames(self, first_frame: int, end_frame: int) -> None:
         if self.unproven.intersect_range(first_frame, end_frame).range_count:

@@ -14,6 +14,9 @@ MAX_ASSUMED_DELAY_S = 0.2
 MAX_DRIFT = 2e-4
 """Seconds per second between the local oscillator and the cluster while no request arrives."""
 
+MIN_SUSPENSION_S = 0.1
+"""NTP slews the wall clock by less between two commits."""
+
 STEP_TOLERANCE_S = 0.01
 WINDOW_UPDATE_COUNT = 20
 ROUND_TRIP_SAMPLE_COUNT = 3
@@ -40,6 +43,33 @@ class OffsetLimit(NamedTuple):
     def extrapolate(self, now: float) -> float:
         age_s = now - self.measured_at
         return self.offset_s + MAX_DRIFT * age_s if age_s >= 0 else -math.inf
+
+
+class SuspensionDetector:
+    """The monotonic clock stops while the machine is suspended, and the wall clock then leaps.
+
+    A forward step of the wall clock looks the same, so a leap proves nothing. It only casts doubt.
+    """
+
+    def __init__(
+        self,
+        read_wall_clock: Callable[[], float],
+        read_wall_offset: Callable[[], float] | None,
+        stored_offset: OffsetLimit | None,
+    ) -> None:
+        self.wall_offset = stored_offset
+        """The last reading of the wall clock's offset in this boot."""
+        self._read_wall_clock, self._read_wall_offset = read_wall_clock, read_wall_offset
+
+    def detect_suspension(self, now: float) -> bool:
+        """Return whether the machine may have been suspended since the last call."""
+        read_offset = self._read_wall_offset
+        offset_s = read_offset() if read_offset else self._read_wall_clock() - now
+        previous, self.wall_offset = self.wall_offset, OffsetLimit(offset_s, now)
+        if previous is None:
+            return False
+        expected_s = previous.extrapolate(max(now, previous.measured_at))
+        return offset_s > expected_s + MIN_SUSPENSION_S
 
 
 class ReceiverClock:

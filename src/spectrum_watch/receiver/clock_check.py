@@ -1,7 +1,8 @@
 """Decides whether a measurement's time label is proven, early or unproven. No I/O.
 
 An "offset" here is a frame's start in Unix time minus its monotonic arrival time. The usual
-measurement is proven on arrival by one comparison, with `get_max_offset`. The wall clock is unused.
+measurement is proven on arrival by one comparison, with `get_max_offset`. The wall clock only
+withholds a proof, if it shows that the machine may have been suspended since the arrival.
 """
 
 import math
@@ -19,7 +20,7 @@ from spectrum_watch.receiver.arrivals import (
     Arrivals,
     is_contiguous,
 )
-from spectrum_watch.receiver.clock import OffsetBounds, ReceiverClock
+from spectrum_watch.receiver.clock import OffsetBounds, ReceiverClock, SuspensionDetector
 
 
 class Label(Enum):
@@ -32,6 +33,8 @@ class Arrival(NamedTuple):
     measurement: Measurement
     arrived_at: float
     label: Label
+    is_suspended: bool = False
+    """Whether the machine may have been suspended since `arrived_at`."""
 
 
 class _Resend:
@@ -60,13 +63,18 @@ class _Resend:
 
 class ClockCheck:
     def __init__(
-        self, configuration: Configuration, clock: ReceiverClock, arrivals: Arrivals
+        self,
+        configuration: Configuration,
+        clock: ReceiverClock,
+        arrivals: Arrivals,
+        suspensions: SuspensionDetector,
     ) -> None:
         self.has_leading_run = bool(arrivals.runs)
         """Whether the next probe may show stored measurements to be early."""
         self.is_awaiting_proof = False
         """Whether the radio's next measurements may prove stored ones."""
         self._clock, self._arrivals, self._band = clock, arrivals, configuration.band
+        self._suspensions = suspensions
         self._frame_period_s = configuration.band.frame_period_ms / 1000
         self._tolerance_s = configuration.timing.clock_tolerance_ms / 1000
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
@@ -127,6 +135,7 @@ class ClockCheck:
         """Return None if it is deferred. `take_decided_arrivals` then returns it."""
         frame, max_offset_s = measurement.frame, self.get_max_offset(now)
         offset_s = frame * self._frame_period_s - now
+        self.check_suspension(now)
         if offset_s <= max_offset_s:
             self.observe_proven_frames(frame, frame + 1, offset_s)
             return Arrival(measurement, now, Label.PROVEN)
@@ -157,8 +166,10 @@ class ClockCheck:
             (decided if is_decided else self._deferred).append(item)
         return decided
 
-    def add_unproven_frames(self, first_frame: int, end_frame: int, arrived_at: float) -> None:
-        self._arrivals.add_frames(first_frame, end_frame, arrived_at)
+    def add_unproven_frames(
+        self, first_frame: int, end_frame: int, arrived_at: float, *, is_suspended: bool = False
+    ) -> None:
+        self._arrivals.add_frames(first_frame, end_frame, None if is_suspended else arrived_at)
         self._evidence_at, self._punctual_since = arrived_at, math.inf
         self.has_leading_run = self.is_awaiting_proof = True
 
@@ -188,8 +199,15 @@ class ClockCheck:
 
     def update_estimates(self, now: float) -> None:
         """Call periodically."""
+        self.check_suspension(now)
         offset_s, self._radio_offset_s = self._radio_offset_s, -math.inf
         self._clock.update_estimates(offset_s + self._frame_period_s, now)
+
+    def check_suspension(self, now: float) -> None:
+        """Call before `observe_proven_frames`."""
+        if self._suspensions.detect_suspension(now):
+            self._arrivals.discard_offsets()
+            self._deferred = [item._replace(is_suspended=True) for item in self._deferred]
 
     def _is_reply_expected(self, now: float) -> bool:
         is_cluster_active = self._clock.get_request_age(now) <= self._link_timeout_s

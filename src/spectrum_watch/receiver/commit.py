@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable
 
@@ -38,6 +39,8 @@ class GroupCommit:
         self._committing: list[Generation] = []
         self._deferred_frames: set[int] = set()
         """Those that the last commit left unanswered. The next one answers them."""
+        self._unsynced_frames: set[int] = set()
+        """Resent frames in a log that could not be synced. The next commit answers them."""
         self._previous_link_frames: set[int] = set()
         """Unwritten frames that the radio's current link has not sent."""
 
@@ -46,7 +49,7 @@ class GroupCommit:
         return any(len(item.writing) >= MAX_COMMIT_FRAME_COUNT for item in self._committing)
 
     def start_link(self) -> None:
-        generations = self._store.generations
+        generations, self._unsynced_frames = self._store.generations, set()
         self._previous_link_frames = {frame for item in generations for frame in item.unwritten}
 
     def get_free_count(self, current: Generation) -> int:
@@ -57,8 +60,12 @@ class GroupCommit:
         self._previous_link_frames.discard(frame)
         if values := generation.overflow.pop(frame, None):
             generation.unwritten[frame] = generation.valid[frame] = values
-        elif frame not in generation.unwritten:
+        elif frame in generation.unwritten:
+            return
+        elif self._store.is_durable(generation):
             self._reply(Acknowledgement([frame]))
+        else:
+            self._unsynced_frames.add(frame)
 
     def accept_replacement(self, frame: int, values: bytes, *, is_valid: bool) -> None:
         """Replace the frame's measurement. The commit that writes `values` acknowledges it."""
@@ -77,6 +84,14 @@ class GroupCommit:
         return writes
 
     def finish_writes(self, saved_end_frame: int, *, is_written: bool) -> None:
+        resent = sorted(self._unsynced_frames)
+        if resent and all(map(self._store.is_durable, self._store.generations)):
+            self._unsynced_frames.clear()
+            self._reply(Acknowledgement(resent))
+        else:
+            for frame in resent[: bisect_left(resent, saved_end_frame)]:
+                self._unsynced_frames.remove(frame)
+                self._refuse_frame(frame, RefusalReason.DISK_ERROR)
         for generation in self._committing:
             frames = list(generation.writing)
             if is_written:

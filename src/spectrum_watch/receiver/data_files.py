@@ -31,6 +31,11 @@ Files = Mapping[str, File]
 """The data directory by file name. It reflects every completed `Write`."""
 
 
+def is_durable(files: Files, file_name: str) -> bool:
+    """Return False if an earlier process's writes to the file could not be synced."""
+    return not getattr(files.get(file_name), "is_unsynced", False)
+
+
 class Write(NamedTuple):
     """Bytes for a file of the data directory. They are durable before another file is written."""
 

@@ -15,30 +15,36 @@ from spectrum_watch.receiver.data_files import ANALYSIS_FILE, GENERATION_FILES, 
 from spectrum_watch.receiver.state_file import STATE_FILES
 
 READ_RETRY_PERIOD_S = 5.0
+UNKNOWN_SIZE = 4096
+"""That of a file that cannot be opened. It exceeds one slot, so a start tries to read the file."""
 
 logger = logging.getLogger(__name__)
 
 
 class _DiskFile:
-    """A file that is created by its first write, so that a receiver starts on a full disk.
+    """Only a write creates it or opens it for writing, so a receiver starts on any readable disk.
 
     The first read syncs it, because a killed predecessor may have been in a write.
     """
 
     def __init__(self, path: Path) -> None:
         self.failed_reads: list[slice] = []
+        self.is_unsynced = False
+        """The first read could not sync it, so its content may be in memory only."""
         self._path = path
-        self._descriptor: int | None = None
-        self._is_synced = not path.exists()
-        if not self._is_synced:
-            self._open()
+        self._read_descriptor: int | None = None
+        self._write_descriptor: int | None = None
+        self._is_missing = False
+        self._needs_sync = True
 
     def __len__(self) -> int:
-        return 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
+        try:
+            descriptor = self._open_for_reading()
+            return 0 if descriptor is None else os.fstat(descriptor).st_size
+        except OSError:
+            return UNKNOWN_SIZE
 
     def __getitem__(self, byte_range: slice) -> bytes:
-        if self._descriptor is None:
-            return b""
         try:
             return self._read(byte_range)
         except OSError as error:
@@ -56,38 +62,57 @@ class _DiskFile:
 
     def write(self, offset: int, data: bytes) -> None:
         if not data and len(self) > offset:
-            os.ftruncate(self._open(), offset)
+            if not offset and self._read_descriptor is None:  # It cannot be opened.
+                self._path.unlink(missing_ok=True)
+                sync_path(self._path.parent)
+            else:
+                os.ftruncate(self._open_for_writing(), offset)
         while data:
-            size = os.pwrite(self._open(), data, offset)
+            size = os.pwrite(self._open_for_writing(), data, offset)
             offset, data = offset + size, data[size:]
 
     def sync(self) -> None:
-        if self._descriptor is not None:
-            os.fdatasync(self._descriptor)
+        if self._read_descriptor is not None:
+            os.fdatasync(self._read_descriptor)
+        self.is_unsynced = False
 
     def close(self) -> None:
-        if self._descriptor is not None:
-            os.close(self._descriptor)
+        for descriptor in {self._read_descriptor, self._write_descriptor}:
+            if descriptor is not None:
+                os.close(descriptor)
 
     def _read(self, byte_range: slice) -> bytes:
-        if not self._is_synced:
-            self.sync()
-            self._is_synced = True
+        if (descriptor := self._open_for_reading()) is None:
+            return b""
+        if self._needs_sync:
+            self._needs_sync, self.is_unsynced = False, True
+            with suppress(OSError):  # ext4 refuses after it has remounted itself read-only.
+                self.sync()
         start, end = byte_range.start or 0, byte_range.stop or len(self)
         data = b""
         # A read that reaches an unreadable sector is short, and only the next one fails.
         while start + len(data) < end and (
-            part := os.pread(self._open(), end - start - len(data), start + len(data))
+            part := os.pread(descriptor, end - start - len(data), start + len(data))
         ):
             data += part
         return data
 
-    def _open(self) -> int:
-        if self._descriptor is None:
+    def _open_for_reading(self) -> int | None:
+        if self._read_descriptor is None and not self._is_missing:
+            try:
+                self._read_descriptor = os.open(self._path, os.O_RDONLY)
+            except FileNotFoundError:
+                self._is_missing, self._needs_sync = True, False
+        return self._read_descriptor
+
+    def _open_for_writing(self) -> int:
+        if self._write_descriptor is None:
             self._path.open("ab").close()
             sync_path(self._path.parent)
-            self._descriptor = os.open(self._path, os.O_RDWR)
-        return self._descriptor
+            self._write_descriptor = os.open(self._path, os.O_RDWR)
+            if self._read_descriptor is None:
+                self._read_descriptor = self._write_descriptor
+        return self._write_descriptor
 
 
 class DataDirectory:
@@ -96,6 +121,9 @@ class DataDirectory:
         self.files = {name: _DiskFile(directory / name) for name in names}
 
     def perform_writes(self, writes: list[Write]) -> None:
+        for name, file in self.files.items():
+            if file.is_unsynced and not name.startswith(ANALYSIS_FILE):
+                file.sync()
         for name, group in groupby(writes, key=lambda write: write.file_name):
             try:
                 for _, offset, data in group:

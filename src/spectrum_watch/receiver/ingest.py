@@ -26,7 +26,7 @@ from spectrum_watch.protocol.ingest import (
 from spectrum_watch.protocol.radio_conditions import RadioCondition
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver.arrivals import Arrivals, Run, limit_runs
-from spectrum_watch.receiver.clock import OffsetLimit, ReceiverClock
+from spectrum_watch.receiver.clock import OffsetLimit, ReceiverClock, SuspensionDetector
 from spectrum_watch.receiver.clock_check import Arrival, ClockCheck, Label
 from spectrum_watch.receiver.commit import GroupCommit
 from spectrum_watch.receiver.data_files import Files, Write, format_owner
@@ -78,8 +78,12 @@ class Ingest:
         counters: Counter[str],
         read_wall_clock: Callable[[], float],
         boot_id: str = "",
+        read_wall_offset: Callable[[], float] | None = None,
     ) -> None:
-        """`boot_id` identifies the origin of the monotonic time `now`."""
+        """`boot_id` identifies the origin of the monotonic time `now`.
+
+        `read_wall_offset` returns the wall clock minus that time, if `now` can be outdated.
+        """
         self._first_frame = self.saved_end_frame = configuration.first_frame
         self.closed_end_frame = 0
         self.newest_frame = -1
@@ -89,6 +93,8 @@ class Ingest:
         self._is_configuration_confirmed = False
         """A leader's message has arrived, so the fixed keys equal those of the holders."""
         self._closed = FrameSet()
+        self._newly_closed = FrameSet()
+        """What `_closed` has gained since the logs last discarded its frames."""
         self._diagnostics = RadioDiagnostics(receiver_id, configuration.band.frame_period_ms)
         self._band = band = configuration.band
         self._measurement_bytes = 4 * band.projection_count
@@ -101,9 +107,10 @@ class Ingest:
         self._arrivals = Arrivals(
             band.frame_period_ms / 1000, state.read_runs(), self._store.find_span
         )
+        self._suspensions = SuspensionDetector(read_wall_clock, read_wall_offset, state.wall_offset)
         self._replaced = FrameSet()
         """Frames whose measurement on disk may still be an unproven or early one."""
-        self._clock_check = ClockCheck(configuration, self.clock, self._arrivals)
+        self._clock_check = ClockCheck(configuration, self.clock, self._arrivals, self._suspensions)
         self._valid = valid = ValidMeasurements(self._store, self._arrivals)
         self.find_measurement, self.get_measurement = valid.find_measurement, valid.get_measurement
         self.iterate_measurements = valid.iterate_measurements
@@ -117,8 +124,9 @@ class Ingest:
         """The radio's last frame at the previous commit."""
         self._uninspected: dict[int, bytes] = {}
         self._skipped_end_frame = 0
-        self._reported_skip_end_frame = 0
-        """No new measurement is accepted before this frame, so `Outcome.SKIPPED` is final."""
+        self._reported_skips = FrameSet()
+        """No measurement of these frames is accepted, so `Outcome.SKIPPED` is final."""
+        self._has_lost_measurement = False
         self._disk_error: str | None = None
         self._last_refusal: RefusalReason | None = None
 
@@ -137,7 +145,10 @@ class Ingest:
             RefusalReason.LOG_FULL if self._commit.is_log_full else None
         )
         read_error = "cannot read a part of the measurement log" * self.has_unreadable_files
-        return self._disk_error or (reason and _PROBLEMS.get(reason)) or read_error or None
+        damage = "the disk has damaged stored measurements" * self._has_lost_measurement
+        return (
+            self._disk_error or (reason and _PROBLEMS.get(reason)) or read_error or damage or None
+        )
 
     @property
     def unproven(self) -> FrameSet:
@@ -214,7 +225,7 @@ class Ingest:
         self.clock.observe_request(clock_time_ms / 1000, now)
         if closed_end_frame > self.closed_end_frame:
             self.closed_end_frame = closed_end_frame
-            self._closed.add_range(0, closed_end_frame)
+            self._close_frames(0, closed_end_frame)
         if saved_end_frame > self.saved_end_frame:
             self.saved_end_frame = saved_end_frame
         if self._clock_check.is_undecided or not self.clock.has_upper_bound:
@@ -224,7 +235,7 @@ class Ingest:
         self._confirm_configuration()
         bounds = [message.start_frame, *itertools.chain(*message.ranges), message.end_frame]
         for start, end in zip(bounds[::2], bounds[1::2], strict=True):
-            self._closed.add_range(start, end)
+            self._close_frames(start, end)
         self.saved_end_frame = max(self.saved_end_frame, message.end_frame)
 
     def observe_reply(self, reply: ClockReply, now: float) -> None:
@@ -266,7 +277,9 @@ class Ingest:
         if self._admit_measurement(arrival, now):
             self._arrivals.remove_frames(frame, frame + 1)
             if arrival.label is not Label.PROVEN:
-                self._clock_check.add_unproven_frames(frame, frame + 1, arrival.arrived_at)
+                self._clock_check.add_unproven_frames(
+                    frame, frame + 1, arrival.arrived_at, is_suspended=arrival.is_suspended
+                )
             is_new = values != self._sequence.find_preceding_values(frame)
             is_valid = is_new and is_valid_measurement(values)
             self._store_measurements({frame: values}, is_valid=is_valid)
@@ -287,7 +300,7 @@ class Ingest:
             or self._is_matrix_assumed
             or previous_frame
             not in (current.valid if previous_frame == self.newest_frame else self._closed)
-            or first_frame < max(self._skipped_end_frame, self._reported_skip_end_frame)
+            or first_frame < max(self._skipped_end_frame, self._reported_skips.end_frame)
             or self._clock_check.has_leading_run
             or self._clock_check.is_awaiting_proof
         ):
@@ -317,10 +330,12 @@ class Ingest:
 
     def find_skipped_frames(self) -> range:
         """Return the latest open frames that `classify_span` will always call skipped."""
-        end = min(self._reported_skip_end_frame, max(self.newest_frame, self._skipped_end_frame))
+        end = min(self._reported_skips.end_frame, max(self.newest_frame, self._skipped_end_frame))
         if end <= self.closed_end_frame or not self._is_store_conclusive():
             return range(0)
-        return range(self._store.find_span(self.closed_end_frame, end).stop, end)
+        start = self._store.find_span(self.closed_end_frame, end).stop
+        ranges = self._reported_skips.intersect_range(start, end).list_ranges()
+        return range(*ranges[-1]) if ranges else range(0)
 
     def _is_store_conclusive(self) -> bool:
         """Return whether every measurement so far is indexed, and its time label is decided."""
@@ -333,16 +348,23 @@ class Ingest:
         )
 
     def record_reported_skips(self, end_frame: int) -> None:
-        """`Outcome.SKIPPED` has been reported for the frame before `end_frame`."""
-        self._reported_skip_end_frame = max(self._reported_skip_end_frame, end_frame)
+        """`Outcome.SKIPPED` has been reported for the frame before `end_frame`.
 
-    def store_window(self, batch: Batch) -> None:
+        That also closes the unsaved frames since the last measurement, which the cluster awaits.
+        A saved one may have been refused as `log_full`, and stays open to a resend.
+        """
+        if self.saved_end_frame < end_frame:
+            start = self._store.find_span(self.saved_end_frame, end_frame).stop
+            self._reported_skips.add_range(start, end_frame)
+
+    def store_window(self, batch: Batch, now: float) -> None:
         """Store or refuse the first frames of the last `get_window`, which are all valid.
 
         No other call but `finish_commit` came in between.
         """
         first_frame = self.next_frame
         end_frame = first_frame + len(batch.measurements)
+        self._clock_check.check_suspension(now)
         self._clock_check.observe_proven_frames(first_frame, end_frame, batch.radio_offset_s)
         measurements = dict(enumerate(batch.measurements, first_frame))
         for frame in batch.closed_frames:
@@ -388,6 +410,10 @@ class Ingest:
             return Outcome.WAITING
         if self._clock_check.has_deferred_frame(end):
             return Outcome.WAITING
+        if lost_count := self._store.count_lost_frames(start, end):  # They may be acknowledged.
+            self._has_lost_measurement |= lost_count == end - start
+            return Outcome.INVALID if lost_count == end - start else Outcome.MIXED
+        self._reported_skips.add_range(max(start, self.closed_end_frame), end)
         self.record_reported_skips(end)
         return Outcome.SKIPPED
 
@@ -410,7 +436,10 @@ class Ingest:
             self._store.release_unreadable()
         writes = []
         if self._store.current:
-            writes = self._store.discard_frames(self._closed, self._is_configuration_confirmed)
+            newly_closed, self._newly_closed = self._newly_closed, FrameSet()
+            writes = self._store.discard_frames(
+                self._closed, newly_closed, self._is_configuration_confirmed
+            )
         log_writes = self._commit.prepare_writes(self._closed, self._arrivals.early)
         if self._store.current:  # The labels must be on disk before their measurements.
             replaced = [Run(*bounds) for bounds in self._replaced.list_ranges()]
@@ -419,6 +448,7 @@ class Ingest:
                 OffsetLimit(self.clock.get_max_offset(now), now),
                 self.saved_end_frame,
                 idle_frame,
+                self._suspensions.wall_offset,
             )
         return writes + log_writes
 
@@ -437,7 +467,14 @@ class Ingest:
         """Close the frames before `first_frame`, which may have been mistyped until now."""
         if not self._is_configuration_confirmed:
             self._is_configuration_confirmed, self.closed_end_frame = True, self._first_frame
-            self._closed.add_range(0, self._first_frame)
+            self._close_frames(0, self._first_frame)
+
+    def _close_frames(self, start: int, end: int) -> None:
+        """The coordinator repeats its ranges, and most of them are closed already."""
+        if start < end and self._closed.list_ranges_within(start, end, 1) != ((start, end),):
+            self._closed.add_range(start, end)
+            self._newly_closed.add_range(start, end)
+            self._reported_skips.remove_range(start, end)
 
     def _admit_measurement(self, arrival: Arrival, now: float) -> bool:
         """Return whether the measurement is to be stored. Otherwise answer it."""
@@ -453,7 +490,7 @@ class Ingest:
             return False
         elif found and frame not in replaceable:
             reason = RefusalReason.CONFLICT
-        elif not found and frame < self._reported_skip_end_frame:
+        elif not found and frame in self._reported_skips:
             reason = RefusalReason.FRAME_CLOSED
         elif label is Label.EARLY:
             reason = RefusalReason.FUTURE_FRAME

@@ -75,6 +75,7 @@ class Receiver(StateMachine):
         files: Files,
         read_wall_clock: Callable[[], float],
         boot_id: str = "",
+        read_wall_offset: Callable[[], float] | None = None,
     ) -> None:
         super().__init__()
         self.radio = NodeId(Role.RADIO, receiver_id)
@@ -91,6 +92,7 @@ class Receiver(StateMachine):
             self.counters,
             read_wall_clock,
             boot_id,
+            read_wall_offset,
         )
         self._frame_period_ms = period_ms = configuration.band.frame_period_ms
         self._imminent_frame_count = 1 + configuration.timing.latency_budget_ms / 2 / period_ms
@@ -202,7 +204,7 @@ class Receiver(StateMachine):
         if self.ring.is_gap_open:
             self.ingest.record_reported_skips(self.ring.close_gap())
         if (batch := self.ring.close_window()) and batch.measurements:
-            self.ingest.store_window(batch)
+            self.ingest.store_window(batch, now - self.slew_s)
             self._radio_active_at = now
         if progress := self.ring.take_progress():
             self.ingest.observe_cluster(*progress)

@@ -75,6 +75,10 @@ class MeasurementLog:
     ) -> None:
         self.index = SlotIndex()
         self.damaged_count = 0
+        self.lost = FrameSet()
+        """The frames whose slots are known to be unreadable or erased, though they may be open."""
+        self._unchecked = FrameSet(((0, FRAME_LIMIT),))
+        """The frames that have been indexed since the last `discard_frames`."""
         self.has_read_error = False
         """If set, the index is incomplete, and the file must not be written."""
         self.superseded: dict[int, int] = {}
@@ -109,6 +113,7 @@ class MeasurementLog:
         for _, values in self._read_extent(extent):
             return values
         self.damaged_count += 1
+        self.lost.add_range(frame, frame + 1)
         self.index.remove_frames(frame, frame + 1)
         self._allocator.release_stale(extent.slot, extent.end_slot)
         return None
@@ -131,10 +136,13 @@ class MeasurementLog:
             slot = self.superseded.pop(frame)
             self._allocator.release_stale(slot, slot + 1)
 
-    def discard_frames(self, closed: FrameSet) -> None:
+    def discard_frames(self, closed: FrameSet, newly_closed: FrameSet) -> None:
+        """`newly_closed` has the frames that `closed` has gained since the last call."""
         self.release_superseded(closed)
-        span = self.index.find_span(0, closed.end_frame)
-        for start, end in closed.intersect_range(span.start, span.stop).list_ranges():
+        ranges = [*newly_closed.list_ranges(), *closed.list_common_ranges(self._unchecked)]
+        self._unchecked = FrameSet()
+        for start, end in ranges:
+            self.lost.remove_range(start, end)
             for extent in self.index.remove_frames(start, end):
                 slot = extent.slot
                 if slot <= self._newest_slot < extent.end_slot:
@@ -186,6 +194,7 @@ class MeasurementLog:
             self._allocator.release_stale(slot, slot + 1)
         for extent in (extents := list(_group_extents(self._slot_fields.values()))):
             self.index.add_extent(extent)
+            self._unchecked.add_range(extent.frame, extent.end_frame)
         if extents:
             if self._is_newest_discarded:
                 self._allocator.release_leftovers(self._newest_slot, self._newest_slot + 1)
@@ -208,12 +217,14 @@ class MeasurementLog:
         return len(self._files.get(self._file_name, b"")) // self._slot_bytes
 
     def _index_file(self) -> None:
-        values, end_slot = array("q"), 0
+        values, end_slot, end_frame = array("q"), 0, FRAME_LIMIT
         for extent in _group_extents(self._scan_file()):
             if end_slot < extent.slot:
                 self._allocator.release_empty(end_slot, extent.slot)
+                if extent.frame - end_frame == extent.slot - end_slot:  # They were one extent.
+                    self.lost.add_range(end_frame, extent.frame)
             values.extend(extent)
-            end_slot = extent.end_slot
+            end_slot, end_frame = extent.end_slot, extent.end_frame
         self._allocator.release_empty(end_slot, self._allocator.slot_count)
         rows = np.asarray(values).reshape(-1, len(Extent._fields))
         rows = rows[np.argsort(rows[:, 0])]

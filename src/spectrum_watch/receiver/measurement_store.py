@@ -114,8 +114,8 @@ class Generation:
         self._remove_buffered(frame)
         self.log.supersede_frame(frame)
 
-    def discard_frames(self, closed: FrameSet) -> None:
-        self.log.discard_frames(closed)
+    def discard_frames(self, closed: FrameSet, newly_closed: FrameSet) -> None:
+        self.log.discard_frames(closed, newly_closed)
         for frame in [frame for frame in self.overflow if frame in closed]:
             self._remove_buffered(frame)
 
@@ -181,6 +181,18 @@ class MeasurementStore:
     @property
     def has_unwritten_replacements(self) -> bool:
         return any(generation.revisions for generation in self.generations)
+
+    def is_durable(self, generation: Generation) -> bool:
+        names = generation.names.matrix, generation.names.log
+        return all(data_files.is_durable(self._files, name) for name in names)
+
+    def count_lost_frames(self, start: int, end: int) -> int:
+        """Return how many of these frames had a slot that is damaged."""
+        lost = FrameSet()
+        for generation in self.generations:
+            for bounds in generation.log.lost.intersect_range(start, end).list_ranges():
+                lost.add_range(*bounds)
+        return lost.count_frames()
 
     def has_matrix(self, digest: bytes) -> bool:
         """Return whether the matrix is stored, or measurements that were taken with it are."""
@@ -299,7 +311,9 @@ class MeasurementStore:
                     valid.add_range(first_frame, end_frame)
         return stored.count_frames(), valid.count_frames()
 
-    def discard_frames(self, closed: FrameSet, is_configuration_confirmed: bool) -> list[Write]:
+    def discard_frames(
+        self, closed: FrameSet, newly_closed: FrameSet, is_configuration_confirmed: bool
+    ) -> list[Write]:
         """Return the writes that delete the matrices which no measurement needs any more.
 
         Under a wrong fixed key, open frames seem closed and a log seems empty. So no log is
@@ -310,7 +324,7 @@ class MeasurementStore:
             self._incompatible.clear()
         for generation in list(self.generations):
             if is_configuration_confirmed:
-                generation.discard_frames(closed)
+                generation.discard_frames(closed, newly_closed)
             elif len(self._files.get(generation.names.log, b"")):
                 continue
             is_kept = generation is self.current or generation.log.has_read_error

@@ -12,6 +12,7 @@ from spectrum_watch.configuration import Band, Cluster, NodeId
 from spectrum_watch.protocol.fusion import Progress, Request, Task
 from spectrum_watch.protocol.ingest import Measurement
 from spectrum_watch.receiver import kernels
+from spectrum_watch.receiver.clock import STEP_TOLERANCE_S
 from spectrum_watch.receiver.compiled_loop import (
     INPUT_BYTES,
     LINK_TYPE,
@@ -57,6 +58,7 @@ class _ReceiverServer(Server):
             self._disk.files,
             time.time,
             BOOT_ID_PATH.read_text().strip(),
+            _read_wall_offset,
         )
         self._is_loop_allowed = False
         self._handles: dict[Link, Handle] = {}
@@ -217,6 +219,14 @@ def compile_receiver_kernels() -> None:
         *(ring.arrays, (queue.arrays, queue.arrays), pursuit.kernel_arguments, pursuit.output),
         *(links, _create_buffers(), -1, math.inf, 0.0),
     )
+
+
+def _read_wall_offset() -> float:
+    """Return the wall clock minus the raw monotonic one. A pause between two reads repeats them."""
+    while True:
+        raw_time, wall_time = time.clock_gettime(time.CLOCK_MONOTONIC_RAW), time.time()
+        if time.clock_gettime(time.CLOCK_MONOTONIC_RAW) - raw_time < STEP_TOLERANCE_S:
+            return wall_time - raw_time
 
 
 def _trim_heap() -> None:

@@ -30,6 +30,8 @@ class _State(_Identity):
     runs: tuple[Run, ...] = ()
     limit: OffsetLimit | None = None
     saved_end_frame: int = 0
+    wall_offset: OffsetLimit | None = None
+    """The wall clock's, which shows a later process of this boot whether it was suspended."""
 
 
 def _compute_checksum(body: bytes) -> bytes:
@@ -77,6 +79,10 @@ class StateFile:
     def limit(self) -> OffsetLimit | None:
         return self._stored.limit if self._stored.boot_id == self._boot_id else None
 
+    @property
+    def wall_offset(self) -> OffsetLimit | None:
+        return self._stored.wall_offset if self._stored.boot_id == self._boot_id else None
+
     def read_runs(self) -> list[Run]:
         """The monotonic clock restarts at a boot, so the offsets of another boot are unknown."""
         if self._stored.boot_id == self._boot_id:
@@ -84,9 +90,17 @@ class StateFile:
         return [run._replace(offset_s=None, measured_at=0.0) for run in self._stored.runs]
 
     def prepare_writes(
-        self, runs: list[Run], limit: OffsetLimit, saved_end_frame: int, awaited_frame: int
+        self,
+        runs: list[Run],
+        limit: OffsetLimit,
+        saved_end_frame: int,
+        awaited_frame: int,
+        wall_offset: OffsetLimit | None,
     ) -> list[Write]:
-        """A new `saved_end_frame` causes a write only if it passes `awaited_frame`."""
+        """A new `saved_end_frame` causes a write only if it passes `awaited_frame`.
+
+        A new `wall_offset` causes none.
+        """
         state = replace(
             self._stored,
             format_version=FORMAT_VERSION,
@@ -100,7 +114,8 @@ class StateFile:
         if is_current and self.exists and not self._unreadable:
             return []
         saved_end_frame = max(saved_end_frame, state.saved_end_frame)
-        self._writing = replace(state, sequence=state.sequence + 1, saved_end_frame=saved_end_frame)
+        state = replace(state, saved_end_frame=saved_end_frame, wall_offset=wall_offset)
+        self._writing = replace(state, sequence=state.sequence + 1)
         write = create_state_write(self._writing.sequence, msgspec.json.encode(self._writing))
         # Overwriting a part of an unreadable sector would fail.
         return [*(Write(name, 0, b"") for name in self._unreadable), write]
