@@ -1,35 +1,32 @@
 """`watch` across an outage of every gateway."""
 
 from types import SimpleNamespace
-from unittest.mock import Mock
+
+import httpx
 
 from spectrum_watch.cli.monitor import watch_maps
-from spectrum_watch.client.subscriber import GatewayUnavailableError
+from spectrum_watch.gateway.maps import encode_events
+from tests.client.test_subscriber_failover import HEADERS, create_map, create_subscriber
 
 
-def stream_until_outage(*frames):
-    for frame in frames:
-        yield SimpleNamespace(
-            single_receiver_channels=[],
-            frame=frame,
-            time="",
-            status="ok",
-            method="somp",
-            channels=[],
-            contributor_count=1,
-        )
-    raise GatewayUnavailableError("no gateway is available")
+def test_watch_reports_an_outage_and_resumes_without_a_gap(capsys, monkeypatch):
+    outages, starts = [], []
 
+    def handle_request(request):
+        """Each outage lasts until it is reported, and two maps follow it."""
+        outages.extend(capsys.readouterr().err.splitlines())
+        if len(starts) == len(outages):
+            raise httpx.ConnectError("refused")
+        last_id = request.headers.get("last-event-id")
+        starts.append(int(last_id) + 1 if last_id else int(request.url.params["from_frame"]))
+        maps = map(create_map, range(starts[-1], starts[-1] + 2))
+        return httpx.Response(200, headers=HEADERS, content=encode_events(maps))
 
-def test_watch_reports_an_outage_and_resumes_without_a_gap(capsys):
-    subscriber = Mock()
-    subscriber.get_status.return_value.last_saved_frame = 9
-    streams = stream_until_outage(), stream_until_outage(10, 11), stream_until_outage(12)
-    subscriber.stream_maps.side_effect = streams
+    subscriber = create_subscriber(handle_request, retry_timeout_s=0)
+    subscriber.get_status = lambda: SimpleNamespace(serving=True, last_saved_frame=9)
+    lines = []
+    monkeypatch.setattr("sys.stdout", SimpleNamespace(write=lines.append, flush=bool))
     watch_maps.__wrapped__(subscriber, count=3)
-    calls = subscriber.stream_maps.call_args_list
-    assert [item.args for item in calls[:2]] == [(10,), (10,)]
-    assert calls[-1].kwargs["after"].frame == 11
-    output, errors = capsys.readouterr()
-    assert [line.split()[0] for line in output.splitlines()] == ["10", "11", "12"]
-    assert errors == "retrying: no gateway is available\n" * 2
+    assert starts == [10, 11]  # A new connection repeats the last map.
+    assert [line.split()[0] for line in "".join(lines).splitlines()] == ["10", "11", "12"]
+    assert len(outages) == 2 and all(line.startswith("retrying: no gateway") for line in outages)

@@ -212,3 +212,21 @@ def test_live_stream_starts_at_the_call(method):
     log.end_frame = 9
     with pytest.raises(InputError, match="started at 7"):
         next(items)
+
+
+def test_reported_outage_keeps_the_position_of_an_idle_stream():
+    outages, last_ids = [], []
+
+    def handle_request(request):
+        if not last_ids:
+            last_ids.append(None)
+            return httpx.Response(200, headers=HEADERS, content=b"id: 900-5\n\n")
+        if not outages:
+            raise httpx.ConnectError("refused")
+        last_ids.append(request.headers.get("last-event-id"))
+        return httpx.Response(400)
+
+    subscriber = create_subscriber(handle_request, retry_timeout_s=0)
+    with pytest.raises(RequestRefusedError):
+        next(subscriber.stream_alerts(after_id="7-0", report_outage=outages.append))
+    assert isinstance(outages[0], GatewayUnavailableError) and set(last_ids[1:]) == {"900-5"}

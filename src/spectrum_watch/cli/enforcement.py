@@ -65,10 +65,8 @@ def list_alerts(
 def _follow_alerts(subscriber: Subscriber, start: str, after_id: str | None) -> Iterator[Alert]:
     """A wrong address fails at once; a later outage is waited out."""
     from_frame = queries.resolve_frame(subscriber, start)
-    if from_frame is None and after_id is None:
-        from_frame = subscriber.get_end_frame()
-    return queries.follow_stream(
-        lambda last: subscriber.stream_alerts(from_frame, after_id=last.id if last else after_id)
+    return subscriber.stream_alerts(
+        from_frame, after_id=after_id, report_outage=queries.report_outage
     )
 
 

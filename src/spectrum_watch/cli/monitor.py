@@ -8,10 +8,10 @@ import typer
 
 from spectrum_watch.api import ClusterStatus, HolderReport, OccupancyMap
 from spectrum_watch.cli.options import JsonOption, print_json
-from spectrum_watch.cli.queries import follow_stream, inject_subscriber
+from spectrum_watch.cli.queries import inject_subscriber, report_outage
 from spectrum_watch.cli.reporting import print_rows
 from spectrum_watch.cli.tables import format_ids, format_level, format_map_status, format_ranges
-from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 
 
 @inject_subscriber()
@@ -49,7 +49,11 @@ def _follow_maps(subscriber: Subscriber, from_frame: int | None) -> Iterator[Occ
     status = subscriber.get_status()
     if from_frame is None and status.serving and status.last_saved_frame is not None:
         from_frame = status.last_saved_frame + 1
-    return follow_stream(lambda last: subscriber.stream_maps(from_frame, after=last))
+    while True:
+        try:  # Without `from_frame`, this asks where the log ends.
+            return subscriber.stream_maps(from_frame, report_outage=report_outage)
+        except GatewayUnavailableError as error:
+            report_outage(error)
 
 
 def _describe_status(report: ClusterStatus) -> dict[str, str]:

@@ -48,7 +48,6 @@ LimitOption = Annotated[
 
 Command = Callable[..., None]
 Page = TypeVar("Page", AlertPage, EmissionPage, IncidentPage)
-Item = TypeVar("Item")
 
 
 def inject_subscriber(
@@ -160,13 +159,5 @@ def _resolve_limit(limit: int | None) -> int | None:
     return limit or None
 
 
-def follow_stream(open_stream: Callable[[Item | None], Iterator[Item]]) -> Iterator[Item]:
-    """Report and wait out outages. `open_stream` resumes after the last item, if there is one."""
-    last_item = None
-    while True:
-        try:
-            for item in open_stream(last_item):
-                last_item = item
-                yield item
-        except GatewayUnavailableError as error:
-            print(f"retrying: {error}", file=sys.stderr)
+def report_outage(error: GatewayUnavailableError) -> None:
+    print(f"retrying: {error}", file=sys.stderr)

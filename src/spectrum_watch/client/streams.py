@@ -15,7 +15,12 @@ from queue import Empty, SimpleQueue
 
 import httpx
 
-from spectrum_watch.client.errors import AttemptError, RequestRefusedError, create_status_error
+from spectrum_watch.client.errors import (
+    AttemptError,
+    GatewayUnavailableError,
+    RequestRefusedError,
+    create_status_error,
+)
 from spectrum_watch.client.retries import MIN_RETRY_DELAY_S, RetrySchedule
 
 STALL_TIMEOUT_S = 0.2
@@ -28,6 +33,7 @@ Event = tuple[str, bytes]
 """An id and its data, which is empty if the event only states the stream's position."""
 _FAILURE = re.compile(rb": (410|503) (\{.*\})")
 """The comment with which a gateway ends a stream whose next event it cannot read."""
+OutageHandler = Callable[[GatewayUnavailableError], object]
 OpenResponse = AbstractContextManager[httpx.Response]
 
 
@@ -69,7 +75,10 @@ _Queue = SimpleQueue[tuple[_Connection, list[Event] | None]]
 
 
 class EventStream:
-    """`connect` takes a URL and the id to resume after, and can raise `AttemptError`."""
+    """`connect` takes a URL and the id to resume after, and can raise `AttemptError`.
+
+    With `report_outage`, the stream passes each `GatewayUnavailableError` to it, and continues.
+    """
 
     def __init__(
         self,
@@ -77,9 +86,11 @@ class EventStream:
         connect: Callable[[str, str | None], OpenResponse],
         last_id: str | None,
         retry_timeout_s: float,
+        report_outage: OutageHandler | None = None,
     ) -> None:
         self._urls = [*urls, *urls] if len(urls) == 1 else urls  # One URL can be a load balancer's.
         self._connect, self._last_id, self._retry_timeout_s = connect, last_id, retry_timeout_s
+        self._report_outage = report_outage
         self._queue: _Queue = SimpleQueue()
         self._connections: dict[int, _Connection] = {}
         self._opened_at = [-math.inf] * len(self._urls)
@@ -168,8 +179,14 @@ class EventStream:
             raise error
         retries = self._get_retries()
         retries.add_failure(self._urls[index], error, self._opened_at[index])
-        if not is_served:
-            retries.raise_if_final(time.monotonic())
+        try:
+            if not is_served:
+                retries.raise_if_final(time.monotonic())
+        except GatewayUnavailableError as outage:
+            if self._report_outage is None:
+                raise
+            self._report_outage(outage)
+            self._retries = None
 
 
 def _parse_events(response: httpx.Response) -> Iterator[list[Event]]:

@@ -39,7 +39,7 @@ from spectrum_watch.client.errors import (
     create_status_error,
 )
 from spectrum_watch.client.retries import RetrySchedule
-from spectrum_watch.client.streams import IDLE_TIMEOUT_S, EventStream
+from spectrum_watch.client.streams import IDLE_TIMEOUT_S, EventStream, OutageHandler
 from spectrum_watch.configuration import Endpoint
 from spectrum_watch.errors import InputError, ProtocolError
 
@@ -214,33 +214,51 @@ class Subscriber:
             from_frame = page.next_frame
 
     def stream_maps(
-        self, from_frame: int | None = None, *, after: OccupancyMap | None = None
+        self,
+        from_frame: int | None = None,
+        *,
+        after: OccupancyMap | None = None,
+        report_outage: OutageHandler | None = None,
     ) -> Iterator[OccupancyMap]:
         """Yield each map once and in order: after `after`, else from `from_frame`, else from now.
 
         Raises `ChainChangedError` instead of continuing on another hash chain. To detect that,
-        every new connection starts by repeating the last map.
+        every new connection starts by repeating the last map. With `report_outage`, a
+        `GatewayUnavailableError` is passed to it, and the stream continues from its position.
         """
         from_frame, last_id = (
             self._resolve_start(from_frame, after),
             str(after.frame) if after else None,
         )
-        events = self._stream_events("/v1/maps/stream", from_frame, last_id, repeats_last=True)
+        events = self._stream_events(
+            "/v1/maps/stream", from_frame, last_id, report_outage, repeats_last=True
+        )
         return _check_chain(map(_decode_map, events), after)
 
     def stream_alerts(
-        self, from_frame: int | None = None, *, after_id: str | None = None
+        self,
+        from_frame: int | None = None,
+        *,
+        after_id: str | None = None,
+        report_outage: OutageHandler | None = None,
     ) -> Iterator[Alert]:
         """Yield each alert once: after `after_id`, else from `from_frame`, else from now."""
         from_frame = self._resolve_start(from_frame, after_id)
-        return map(_decode_alert, self._stream_events("/v1/alerts/stream", from_frame, after_id))
+        events = self._stream_events("/v1/alerts/stream", from_frame, after_id, report_outage)
+        return map(_decode_alert, events)
 
     def _resolve_start(self, from_frame: int | None, after: object) -> int | None:
         """Fix "now" at the call, since a stream connects only at its first iteration."""
         return self.get_end_frame() if from_frame is None and not after else from_frame
 
     def _stream_events(
-        self, path: str, from_frame: int | None, last_id: str | None, *, repeats_last: bool = False
+        self,
+        path: str,
+        from_frame: int | None,
+        last_id: str | None,
+        report_outage: OutageHandler | None,
+        *,
+        repeats_last: bool = False,
     ) -> Iterator[bytes]:
         @contextmanager
         def connect(url: str, event_id: str | None) -> Iterator[httpx.Response]:
@@ -260,7 +278,7 @@ class Subscriber:
 
         index = self._url_index % len(self._urls)
         urls = self._urls[index:] + self._urls[:index]
-        stream = EventStream(urls, connect, last_id, self._retry_timeout_s)
+        stream = EventStream(urls, connect, last_id, self._retry_timeout_s, report_outage)
         self._streams.add(stream)
         return stream.iterate_data(repeats_last=repeats_last)
 
