@@ -182,6 +182,7 @@ def test_loading_a_selected_map_does_not_postpone_the_waterfalls_recovery(page, 
     script = """async ([selectedFrame, frame]) => {
       const { WaterfallData } = await import("./waterfall-data.js");
       const live = { status: { oldest_frame: selectedFrame }, endFrame: frame + 1 };
+      live.describeMissingMap = () => null;
       const [data, view] = [new WaterfallData(live, () => {}), { ...live, spanFrames: 2 }];
       await data.loadMissing(view);
       await data.loadMap(selectedFrame);

@@ -52,7 +52,7 @@ def test_choices_are_asked_saved_and_reused(page, output, tmp_path):
     page.get_by_label("Status aktiv").select_option("active")
     page.get_by_label("Status widerrufen").select_option("cancelled")
     click_button(page, "Replace all licences")
-    expect(output).to_contain_text("1 licences apply from")
+    expect(output).to_contain_text("1 licence applies from")
     expect(output).to_contain_text("Ignored columns: <b>Ort</b>, __proto__")
     expect(page.get_by_role("cell", name="Müller", exact=True)).to_be_visible()
 
@@ -84,7 +84,7 @@ def test_search_keeps_the_file_and_its_choices_and_the_list_is_extended(page, ou
 def test_result_of_a_check_is_not_shown_beside_another_file(page, output, tmp_path):
     choose_file(page, tmp_path / "valid.csv", VALID_REGISTER)
     click_button(page, "Check")
-    expect(output).to_contain_text("1 licences would apply")
+    expect(output).to_contain_text("1 licence would apply")
     choose_file(page, tmp_path / "invalid.csv", "x")
     expect(output).to_be_empty()
     expect(page.locator(".choices")).to_be_empty()
@@ -114,7 +114,7 @@ def test_file_that_was_corrected_on_disk_is_chosen_again(
     expect(output).to_contain_text("register.csv has changed since it was chosen")
     page.get_by_label("CSV file").set_input_files(path)
     click_button(page, button)
-    expect(output).to_contain_text("register.csv: 1 licences")
+    expect(output).to_contain_text("register.csv: 1 licence")
 
 
 def test_search_that_was_answered_before_a_replacement_is_repeated(page, output, tmp_path):
@@ -125,7 +125,7 @@ def test_search_that_was_answered_before_a_replacement_is_repeated(page, output,
         page.goto("/#licences?search=replaced")
     outdated_response = searches[0].fetch()
     changes[0].continue_()
-    expect(page.locator("#outcomes")).to_contain_text("1 licences apply from")
+    expect(page.locator("#outcomes")).to_contain_text("1 licence applies from")
     searches[0].fulfill(response=outdated_response)
     expect(page.get_by_label("CSV file")).to_be_visible()
     expect(page.get_by_role("cell", name="replaced")).to_be_visible()
@@ -140,4 +140,4 @@ def test_late_answer_to_a_closed_view_leaves_the_form_in_the_open_one(page, outp
     with page.expect_request_finished(lambda request: "search=first" in request.url):
         searches[0].continue_()
     click_button(page, "Check")
-    expect(output).to_contain_text("1 licences would apply")
+    expect(output).to_contain_text("1 licence would apply")

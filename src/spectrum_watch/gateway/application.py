@@ -109,7 +109,10 @@ async def _get_openapi(request: Request) -> Response:
 
 async def _report_error(request: Request, error: Exception) -> Response:
     if isinstance(error, TruncatedError):
-        return JsonResponse(TruncatedErrorBody(str(error), error.oldest_frame), 410)
+        band = request.app.state.gateway.log.configuration.band
+        detail = f"{error}; the oldest retained map is of {band.format_time(error.oldest_frame)}"
+        headers = {"cache-control": "no-store"}  # An archive can be added.
+        return JsonResponse(TruncatedErrorBody(detail, error.oldest_frame), 410, headers)
     if isinstance(error, UnavailableError):
         return create_retry_response(request, error)
     if isinstance(error, RequestValidationError):

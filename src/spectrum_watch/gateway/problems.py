@@ -152,8 +152,9 @@ def _list_node_problems(
             f"under half of region {name} contributes" for name in status.uncovered_regions
         ]
     if record is not None and record.status is Status.SATURATED and not record.is_resolved:
+        subject = f"more than the {count} listed" if (count := len(record.channels)) else "unlisted"
         problems.append(
-            f"the band is saturated: more than the {len(record.channels)} listed channels are "
+            f"the band is saturated: {subject} channels are "
             "occupied, or the noise is far above the quiet level, so no channel is known to be idle"
         )
     problems += [

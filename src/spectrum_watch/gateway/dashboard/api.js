@@ -33,25 +33,38 @@ export function throwRequestError(error) {
 /** Return a successful response, asking the user for a token as often as the gateway demands. */
 export async function sendRequest(path, parameters, options = {}) {
   const url = buildUrl(path, parameters);
-  for (;;) {
-    const token = sessionStorage.getItem(TOKEN_KEY);
+  // A token for a change replaces the stored one only once it is accepted, since reads need that.
+  for (let enteredToken = null; ; ) {
+    const storedToken = sessionStorage.getItem(TOKEN_KEY);
+    const token = enteredToken ?? storedToken;
     const headers = { ...options.headers, ...(token && { authorization: `Bearer ${token}` }) };
     const signal = options.timeoutMs ? AbortSignal.timeout(options.timeoutMs) : options.signal;
     const response = await fetch(url, { ...options, headers, signal }).catch(throwRequestError);
+    const isRefused = [401, 403].includes(response.status);
+    if (enteredToken && !isRefused) sessionStorage.setItem(TOKEN_KEY, enteredToken);
     if (response.ok) return response;
-    if (![401, 403].includes(response.status)) {
+    if (!isRefused) {
       const body = await response.json().catch(() => ({}));
       const message = body.detail ?? `the gateway or its proxy failed (HTTP ${response.status})`;
       throw Object.assign(new Error(message, { cause: response }), { body });
     }
-    if (token === sessionStorage.getItem(TOKEN_KEY)) {
-      await (pendingToken ??= promptForToken(token, describeRoles(path, options.method)));
+    enteredToken = null;
+    if (storedToken === sessionStorage.getItem(TOKEN_KEY)) {
+      const text = await (pendingToken ??= promptForToken(token, describeRoles(path, options.method)));
+      if (options.method) enteredToken = text;
+      else sessionStorage.setItem(TOKEN_KEY, text);
     }
   }
 }
 
 export async function getJson(path, parameters, options = { timeoutMs: QUERY_TIMEOUT_MS }) {
   return (await sendRequest(path, parameters, options)).json().catch(throwRequestError);
+}
+
+/** Return the first frame that is not saved. It fails unless the gateway's log is current. */
+export async function fetchEndFrame() {
+  const readiness = await sendRequest("readyz", {}, { timeoutMs: QUERY_TIMEOUT_MS });
+  return Number(readiness.headers.get("spectrum-from-frame"));
 }
 
 function describeRoles(path, method) {
@@ -72,8 +85,7 @@ function promptForToken(rejectedToken, roles) {
     dialog.onclose = () => {
       pendingToken = null;
       if (!dialog.returnValue) return reject(new MissingTokenError("no token was given"));
-      sessionStorage.setItem(TOKEN_KEY, form.elements.token.value.trim());
-      resolve();
+      resolve(form.elements.token.value.trim());
     };
   });
 }

@@ -1,6 +1,6 @@
 // Changes. One that is repeated after its failure, also after a reload, is saved at most once.
 
-import { getJson, MissingTokenError, QUERY_TIMEOUT_MS, sendRequest } from "./api.js";
+import { fetchEndFrame, getJson, MissingTokenError, QUERY_TIMEOUT_MS } from "./api.js";
 import { formatTime } from "./format.js";
 
 const COORDINATOR_REFUSAL = "the coordinator refused the change";
@@ -34,8 +34,7 @@ export class ChangeSender {
    * `getSavedChange` finds the change's `frame` and `time` in the answer.
    */
   async sendChange(parameters, options, getSavedChange = (answer) => answer) {
-    const readiness = await sendRequest("readyz", {}, { timeoutMs: QUERY_TIMEOUT_MS });
-    const fromFrame = Number(readiness.headers.get("spectrum-from-frame"));
+    const fromFrame = await fetchEndFrame();
     const digest = hashBody(options.body);
     const previous = JSON.parse(sessionStorage.getItem(this.#storageKey));
     const isRepeat = previous?.digest === digest;

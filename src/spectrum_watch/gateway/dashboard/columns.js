@@ -1,11 +1,12 @@
 // The table columns and the filter that emissions, alerts and incidents share.
 
 import { createBadge, createLink } from "./dom.js";
-import { formatDuration, formatMegahertz, formatTime } from "./format.js";
+import { formatDuration, formatEdges, formatMegahertz, formatTime } from "./format.js";
 import { formatEdgeFields } from "./forms.js";
 
 export const FREQUENCY_COLUMNS = {
-  ">Centre MHz": (item) => formatMegahertz((item.low_hz + item.high_hz) / 2),
+  ">Centre MHz": (item) =>
+    item.hop_channel_count ? formatEdges(item) : formatMegahertz((item.low_hz + item.high_hz) / 2),
   ">Bandwidth kHz": (item) => ((item.high_hz - item.low_hz) / 1e3).toFixed(1),
 };
 
@@ -27,6 +28,7 @@ export const createRegionField = ({ regions }) => ({
 export const listCaveatBadges = (item) => [
   item.recovered && createBadge("recovered"),
   item.unproven_time && createBadge("unproven_time"),
+  item.actions && item.outside_licence_area && createBadge("new", "outside licence area"),
   item.single_receiver && createBadge("unknown", "rests on one receiver"),
   item.start_uncertain && createBadge("unknown", "may start earlier"),
   item.end_uncertain && !item.ongoing && createBadge("unknown", "may end later"),

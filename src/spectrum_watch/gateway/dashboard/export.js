@@ -1,6 +1,6 @@
 // The export view: downloads of an interval.
 
-import { getJson } from "./api.js";
+import { fetchEndFrame } from "./api.js";
 import { createPanel, createTable } from "./dom.js";
 import { downloadFile } from "./downloads.js";
 import { formatCount, formatInterval } from "./format.js";
@@ -19,13 +19,18 @@ const FORMATS = [
   ],
 ];
 
+/** Return the saved part of an interval, so that all four files cover the same frames. */
+async function clipToLog({ from, to }, { band, status, endFrame }) {
+  const from_frame = from === null ? status.oldest_frame : Math.max(band.getFrame(from), status.first_frame);
+  let to_frame = to === null ? Infinity : Math.ceil(to / band.framePeriodMs);
+  if (to_frame > endFrame) to_frame = Math.min(to_frame, await fetchEndFrame());
+  if (from_frame >= to_frame) throw new Error("That interval has no retained map; give its start.");
+  return { from_frame, to_frame, from_time: band.getTime(from_frame), to_time: band.getTime(to_frame) };
+}
+
 export function showExport(context) {
   forms.showForm(context, forms.listIntervalFields("-1m"), async (values, pinTimes) => {
-    // The gateway clips the interval to the log, so that all four files cover the same frames.
-    const { interval } = await getJson("v1/alerts", {
-      ...forms.convertSelection(values),
-      limit: 1,
-    });
+    const interval = await clipToLog(values, context.live);
     pinTimes(forms.formatIntervalFields(interval));
     const { from_frame, to_frame } = interval;
     const download = (format) => {

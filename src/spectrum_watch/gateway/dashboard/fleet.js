@@ -13,7 +13,7 @@ import {
   createPanel,
   createTable,
 } from "./dom.js";
-import { formatBytes, formatCount, formatPercent } from "./format.js";
+import { convertToIso, formatBytes, formatCount, formatPercent, formatTime } from "./format.js";
 import { showForm, TIME_FIELD } from "./forms.js";
 import { getLabel } from "./labels.js";
 import { parseEndTime } from "./parsing.js";
@@ -31,13 +31,15 @@ const DELAY_COLUMNS = {
 
 export function showFleet(context) {
   const { live } = context;
-  showForm(context, FIELDS, async (values) => {
-    const renderOverview = async () => renderFleet(await loadFleet(live), live);
+  showForm(context, FIELDS, async (values, pinTimes) => {
+    if (values.to !== null) pinTimes({ to: formatTime(convertToIso(values.to)) });
+    const loadFleet = createFleetLoader(live);
+    const renderOverview = async () => renderFleet(await loadFleet(), live);
     const overview = createRefreshedElement(renderOverview, context);
     if (!values.receiver) return [overview];
     const renderPanel = async () => {
-      const { receivers } = await loadFleet(live);
-      const receiver = receivers[Number(values.receiver)];
+      const { receivers } = await loadFleet();
+      const receiver = receivers[Number(values.receiver.replace(/^receiver-(?=\d)/i, ""))];
       if (!receiver) throw new Error(`Receiver ids run from 0 to ${receivers.length - 1}.`);
       return [await renderReceiver(receiver, values.to, live)];
     };
@@ -45,15 +47,28 @@ export function showFleet(context) {
   });
 }
 
+/** Without the gateway, the loader keeps the last fleet's receivers, but none of their states. */
+function createFleetLoader(live) {
+  let lastFleet = null;
+  return async () => {
+    try {
+      lastFleet = await getJson("v1/fleet", {}, { timeoutMs: 5000 });
+    } catch (error) {
+      if (!lastFleet || !live.error) throw error;
+      lastFleet.serving = false;
+    }
+    return markUnknownValues(structuredClone(lastFleet), live);
+  };
+}
+
 /**
  * Return the fleet, with null or "unknown" for what the gateway cannot know: connections without a
  * coordinator's report, present contributors without a recent map, counts without a current log.
  * Each receiver gets a `problemText`, and the state "faulty" if it contributes despite one.
  */
-async function loadFleet(live) {
-  const fleet = await getJson("v1/fleet", {}, { timeoutMs: 5000 });
+function markUnknownValues(fleet, live) {
   const { serving, regions, receivers } = fleet;
-  if (live.status.active_coordinator === null) {
+  if (live.error || live.status.active_coordinator === null) {
     for (const item of receivers) item.connected = item.late_share = null;
     for (const item of regions) item.late_share = null;
   }

@@ -7,6 +7,8 @@ export const TIME_STEPS_MS = [1, 10, 20, 50, 100, 200, 500]
 
 export const formatCount = (count) => count?.toLocaleString("en-US") ?? "–";
 
+export const formatLicenceCount = (count) => `${formatCount(count)} licence${count === 1 ? "" : "s"}`;
+
 /** Never rounds to 0% or 100%, so a single burst or unobserved frame still shows. */
 export function formatPercent(fraction, digits = 1) {
   if (fraction == null) return "–";

@@ -24,10 +24,17 @@ export function renderHeader(live) {
       "Regions",
       formatCurrent(uncovered_regions.length ? `${uncovered_regions.length} missing` : "all"),
     ),
+    createMetric("Idle under", formatCurrent(createDetectionLimit(status))),
     createMetric("Latency p99", formatCurrent(latency ? `${latency.p99_ms.toFixed(0)} ms` : "–")),
     createMetric("Map (UTC)", status.last_saved_time ? mapTime.slice(11, 19) : "–"),
     createElement("span", { id: "state", role: "status" }, createStateBadge(live)),
   ]);
+}
+
+/** A dense band raises the limit, and hides the emitters under it. */
+function createDetectionLimit({ detection_limit_db, last_map_status }) {
+  const text = detection_limit_db?.toFixed(1).concat(" dB") ?? "unknown";
+  return createElement(last_map_status === "ok" ? "span" : "span.warning", {}, text);
 }
 
 function createStateBadge(live) {

@@ -3,6 +3,7 @@
 import { getJson } from "./api.js";
 import { ChangeSender } from "./changes.js";
 import { createRegionField, EXTENT_COLUMNS, listCaveatBadges } from "./columns.js";
+import { confirmAction } from "./confirmation.js";
 import {
   createBadge,
   createElement,
@@ -13,7 +14,7 @@ import {
 } from "./dom.js";
 import { downloadFile } from "./downloads.js";
 import { moveDrafts } from "./drafts.js";
-import { formatCount, formatInterval, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatInterval, formatTime } from "./format.js";
 import * as forms from "./forms.js";
 import { getLabel } from "./labels.js";
 import { loadEnforcementPage } from "./licence-history.js";
@@ -169,7 +170,11 @@ function showIncident({ root, live, query, signal }) {
     async ({ note, duration }, clearFields) => {
       const body = { action, note, duration_s: duration && duration / 1000 };
       // After a merge, `query.id` names only a part of the incident that is shown.
-      const { incidentId } = root.querySelector("[data-incident-id]").dataset;
+      const { incidentId, suppressedUntil } = root.querySelector("[data-incident-id]").dataset;
+      if (action === "acknowledge" && suppressedUntil) {
+        const warning = `This ends its suppression, which would last until ${formatTime(suppressedUntil)}.`;
+        await confirmAction("Acknowledge a suppressed incident?", [warning], "Acknowledge anyway");
+      }
       sender.path = `v1/incidents/${incidentId}/actions`;
       const { answer, notice } = await sender.postJson(body, ({ actions }) =>
         actions.findLast((item) => item.action === action),
@@ -186,7 +191,8 @@ function showIncident({ root, live, query, signal }) {
   const historyColumns = {
     "Time (UTC)": (item) => formatTime(item.time),
     By: (item) => item.author,
-    Action: (item) => getLabel(item.action),
+    Action: ({ action, duration_s }) =>
+      getLabel(action) + (duration_s ? ` for ${formatDuration(1000 * duration_s)}` : ""),
     Note: (item) => createElement("span.text", {}, item.note),
   };
   let draftMove = null;
@@ -203,7 +209,7 @@ function showIncident({ root, live, query, signal }) {
       createItemTable(historyColumns, incident.actions, "Nobody has acted on it."),
     );
     panel.key = path; // A merge can change `incident.id`, and must not replace the form.
-    panel.dataset.incidentId = incident.id;
+    Object.assign(panel.dataset, { incidentId: incident.id, suppressedUntil: incident.suppressed_until ?? "" });
     return [panel, await renderOrigin(incident.origin)];
   };
   root.append(createRefreshedElement(renderDetails, { live, signal }));

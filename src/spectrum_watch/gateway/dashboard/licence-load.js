@@ -3,7 +3,7 @@
 import { getJson } from "./api.js";
 import { ChangeSender } from "./changes.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatLicenceCount, formatTime } from "./format.js";
 import { createActionForm } from "./forms.js";
 import { ChoiceTable } from "./licence-choices.js";
 
@@ -86,12 +86,12 @@ function describeRefusal({ problem, terms, is_empty }, fileName) {
 }
 
 function renderReport({ licence_count, time, ignored_columns, warnings }, fileName) {
-  const outcome = time ? `apply from ${formatTime(time)}` : "would apply. Nothing was saved";
+  const outcome = time ? `${licence_count === 1 ? "applies" : "apply"} from ${formatTime(time)}` : "would apply. Nothing was saved";
   const ignored = ignored_columns.length ? [`Ignored columns: ${ignored_columns.join(", ")}`] : [];
   return createElement(
     "div",
     {},
-    `${fileName}: ${formatCount(licence_count)} licences ${outcome}.`,
+    `${fileName}: ${formatLicenceCount(licence_count)} ${outcome}.`,
     [...ignored, ...warnings].map((text) => createElement("p.warning", {}, text)),
   );
 }

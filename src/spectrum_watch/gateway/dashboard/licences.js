@@ -4,7 +4,7 @@ import { getJson } from "./api.js";
 import { changeEvents } from "./changes.js";
 import { createElement, createError, createLink, createPanel, createTable } from "./dom.js";
 import { createReportActions, MAX_PRINTED_ROW_COUNT } from "./downloads.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatLicenceCount, formatTime } from "./format.js";
 import { createActionForm, showForm } from "./forms.js";
 import { getLoadForm } from "./licence-load.js";
 import { parseFrequency } from "./parsing.js";
@@ -53,7 +53,7 @@ export function showLicences(context) {
       shownCount = licences.length;
       if (frame === null) return updateChildren(list, [createNoLicencesNote()]);
       const panel = createPanel(
-        `${formatCount(total_count)} licences, loaded ${formatTime(context.live.band.getTime(frame))} UTC`,
+        `${formatLicenceCount(total_count)}${search || frequency !== null ? " found in the table" : ""}, loaded ${formatTime(context.live.band.getTime(frame))} UTC`,
         createReportActions({ licences: listAllLicences }, null, showAllRows),
         total_count > shownCount &&
           createElement("p.muted", {}, `Only the first ${formatCount(shownCount)} are shown.`),

@@ -69,6 +69,16 @@ export class LiveState extends EventTarget {
     return this.error || isStatusOld ? "the cluster's status is unknown" : null;
   }
 
+  /** Return why the gateway has no map of `frame` for the screens, or null if it has one. */
+  describeMissingMap(frame) {
+    const { first_frame, oldest_frame } = this.status;
+    if (frame >= oldest_frame && frame < this.endFrame) return null;
+    const [start, end] = [oldest_frame, this.endFrame].map((item) => formatTime(this.band.getTime(item)));
+    return frame >= first_frame && frame < oldest_frame
+      ? `The maps before ${start} were archived and removed.`
+      : `No map is saved for that time. The log runs from ${start} to ${end}.`;
+  }
+
   /** Return whether `latestMap` shows the present. The log can advance while the stream fails. */
   hasCurrentMap() {
     const lagMs = (this.endFrame - 1 - this.latestMap?.frame) * this.band.framePeriodMs;

@@ -20,6 +20,7 @@ function listGaps({ observation, uncheckedFrameCount }) {
   return [
     ...counts.map(([count, text]) => count && `${formatCount(count)} frames ${text}.`),
     stale_s !== null && `The latest map is ${formatDuration(1000 * stale_s)} old.`,
+    observation.depends_on_recovery && "Frames that await recovery can still change this list.",
     observation.includes_unknown_regions &&
       "Items without levels are included: their region is unknown.",
   ].filter(Boolean);

@@ -41,13 +41,14 @@ const DEFINITIONS = [
 
 const formatAxisPercent = (fraction) => `${Number((100 * fraction).toPrecision(4))}%`;
 
-/** A channel that only partial maps list ranks by their lower bound. */
-const getRankingOccupancy = (item) => item.occupancy || item.partial_occupancy || 0;
+/** A channel that only partial or unresolved maps list ranks by their lower bound. */
+const getRankingOccupancy = (item) => item.occupancy || item.partial_occupancy || item.unresolved_occupancy || 0;
 
-function formatOccupancy({ occupancy, partial_occupancy }) {
-  const text = formatPercent(occupancy, 3);
-  if (partial_occupancy === null) return text;
-  return `${text} (${formatPercent(partial_occupancy, 3)} in partial maps)`;
+function formatOccupancy({ occupancy, partial_occupancy, unresolved_occupancy }) {
+  const bounds = Object.entries({ partial: partial_occupancy, saturated: unresolved_occupancy })
+    .filter(([, share]) => share != null)
+    .map(([name, share]) => ` (${formatPercent(share, 3)} in ${name} maps)`);
+  return formatPercent(occupancy, 3) + bounds.join("");
 }
 
 export function showOccupancy(context) {

@@ -16,6 +16,7 @@ import { getLabel } from "./labels.js";
 
 const UNKNOWN_REASONS = {
   not_measured: "no levels are saved for these frames. They are saved a few seconds after a map.",
+  archived: "its levels were archived and removed with its maps.",
   too_few_receivers: "too few receivers heard it.",
   geometry: "the receivers that heard it do not surround it.",
   no_single_source: "the levels do not fit a single emitter.",

@@ -1,9 +1,12 @@
 // Reads the frequencies, durations and times that people type. Empty text gives null.
 
-import { formatDuration, formatMegahertz, formatTime } from "./format.js";
+import { formatDuration, formatMegahertz } from "./format.js";
 
 const UNIT_HZ = { hz: 1, khz: 1e3, mhz: 1e6, ghz: 1e9 };
 const UNIT_MS = { ms: 1, s: 1000, m: 60_000, min: 60_000, h: 3_600_000, d: 86_400_000 };
+for (const [name, unit] of Object.entries({ second: "s", minute: "m", hour: "h", day: "d" })) {
+  UNIT_MS[name] = UNIT_MS[`${name}s`] = UNIT_MS[unit];
+}
 const MAX_FREQUENCY_HZ = 1e13;
 const TIME_LIMIT_MS = Date.UTC(10_000, 0); // RFC 3339 years have four digits.
 const TIME_PATTERN =
@@ -71,17 +74,15 @@ export function parseTime(text, live) {
   return timeMs - dayCount * UNIT_MS.d;
 }
 
-/** Return a parser that refuses a time unless `isAllowed(timeMs, logStartMs, logEndMs)`. */
+/** Return a parser that refuses a time unless `isAllowed(frame, live)`. `frame` is fractional. */
 const createLogTimeParser = (isAllowed) => (text, live) => {
   const timeMs = parseTime(text, live);
-  const frames = [live.status.oldest_frame, live.endFrame];
-  const edgesMs = frames.map((frame) => frame * live.band.framePeriodMs);
-  if (timeMs === null || isAllowed(timeMs, ...edgesMs)) return timeMs;
-  const [start, end] = frames.map((frame) => formatTime(live.band.getTime(frame)));
-  throw new Error(`No map is saved for that time. The log runs from ${start} to ${end}.`);
+  const frame = timeMs / live.band.framePeriodMs;
+  if (timeMs === null || isAllowed(frame, live)) return timeMs;
+  throw new Error(live.describeMissingMap(frame === live.status.first_frame ? frame - 1 : frame));
 };
 
-const parseTimeBeforeEnd = createLogTimeParser((time, _, end) => time < end);
+const parseTimeBeforeEnd = createLogTimeParser((frame, live) => frame < live.endFrame);
 
 /** Empty text gives null, the log's start. "now" is the latest map's time, unless that is stale. */
 export function parseStartTime(text, live) {
@@ -91,7 +92,6 @@ export function parseStartTime(text, live) {
   return (live.endFrame - 1) * live.band.framePeriodMs;
 }
 
-export const parseEndTime = createLogTimeParser((time, start) => time > start);
-export const parseSavedTime = createLogTimeParser(
-  (time, start, end) => time >= start && time < end,
-);
+/** It accepts archived times, since incidents and exports can have them. */
+export const parseEndTime = createLogTimeParser((frame, live) => frame > live.status.first_frame);
+export const parseSavedTime = createLogTimeParser((frame, live) => !live.describeMissingMap(frame));

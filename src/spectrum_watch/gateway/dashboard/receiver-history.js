@@ -19,10 +19,12 @@ const PAGE_DURATION_MS = 3_600_000;
 export async function renderMeasurements(receiverId, endTimeMs, live) {
   const toFrame = endTimeMs === null ? null : Math.ceil(endTimeMs / live.band.framePeriodMs);
   const endFrame = Math.min(toFrame ?? Infinity, live.endFrame);
+  const { oldest_frame } = live.status;
+  if (endFrame <= oldest_frame) throw new Error(live.describeMissingMap(endFrame - 1));
   const { interval, spans, frame_counts, recovered_frame_counts } = await getJson(
     `v1/receivers/${receiverId}`,
     {
-      from_frame: Math.max(endFrame - live.band.getFrame(PAGE_DURATION_MS), 0),
+      from_frame: Math.max(endFrame - live.band.getFrame(PAGE_DURATION_MS), oldest_frame),
       to_frame: toFrame,
       order: "desc",
     },

@@ -1,5 +1,6 @@
 // One receiver's panel in the fleet view: its state, its location, its actions and its history.
 
+import { getJson } from "./api.js";
 import { ChangeSender } from "./changes.js";
 import { confirmAction } from "./confirmation.js";
 import {
@@ -32,12 +33,15 @@ export async function renderReceiver(receiver, historyEndMs, live) {
   const createAction =
     (action, label) =>
     async ({ reason }, clearFields) => {
-      const warnings = await listRosterWarnings(action, id);
+      const fleet = await getJson("v1/fleet");
+      const warnings = listRosterWarnings(action, id, fleet);
+      const wasQuarantined = fleet.receivers[id].state === "quarantined";
       await confirmAction(`${label} receiver ${id}?`, warnings, `${label} anyway`);
       const { answer, notice } = await sender.postJson({ action, receiver_ids: [id], reason });
       if (notice) return notice;
       clearFields();
-      return `Saved. The ${action} of receiver ${id} applies from ${formatTime(answer.time)}.`;
+      const note = action === "release" && !wasQuarantined ? " The latest map did not have it quarantined." : "";
+      return `Saved. The ${action} of receiver ${id} applies from ${formatTime(answer.time)}.${note}`;
     };
   const actions = {
     Quarantine: createAction("quarantine", "Quarantine"),

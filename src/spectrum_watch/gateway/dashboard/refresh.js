@@ -16,10 +16,12 @@ const MAX_CONTENT_AGE_MS = 3 * REFRESH_PERIOD_MS;
 export function createRefreshedElement(render, { live, signal }, periodMs = REFRESH_PERIOD_MS) {
   const [notice, content] = [createElement("div"), createElement("div.stack")];
   let [latestRequest, pendingElements, renderedAt, failure] = [null, null, null, null];
-  const updateElement = () => {
+  const updateElement = (isHeld = false) => {
     if (renderedAt === null) return updateChildren(notice, [failure && createError(failure)]);
-    if (pendingElements) updateChildren(content, pendingElements);
-    pendingElements = null;
+    if (pendingElements && !isHeld) {
+      updateChildren(content, pendingElements);
+      pendingElements = null;
+    }
     const isOverdue = performance.now() - renderedAt > MAX_CONTENT_AGE_MS;
     const cause =
       failure?.message ?? live.describeStaleness() ?? (isOverdue && "its refresh is overdue");
@@ -28,7 +30,8 @@ export function createRefreshedElement(render, { live, signal }, periodMs = REFR
       cause && createElement("p.warning", { key: "staleness", role: "status" }, `Not live: ${cause}`),
     ]);
   };
-  const updateUnlessHeld = () => isViewHeld() || updateElement();
+  // A hold delays neither the first content, nor the news that the gateway cannot be reached.
+  const updateUnlessHeld = () => updateElement(content.hasChildNodes() && !live.error && isViewHeld());
   const loadElements = async () => {
     const request = (latestRequest = render());
     const [{ value: elements, reason }] = await Promise.allSettled([request]);
@@ -42,7 +45,7 @@ export function createRefreshedElement(render, { live, signal }, periodMs = REFR
       if (!document.hidden) await loadElements().then(updateUnlessHeld);
     }
   })();
-  changeEvents.addEventListener("saved", () => loadElements().then(updateElement), { signal });
+  changeEvents.addEventListener("saved", () => loadElements().then(() => updateElement()), { signal });
   return createElement("div.updating", {}, notice, content);
 }
 

@@ -1,12 +1,10 @@
 // What the quarantine or the release of a receiver would do to the maps.
 
-import { getJson } from "./api.js";
 import { formatCount } from "./format.js";
 import { isMarginLow } from "./live.js";
 
-/** Return a warning for each harmful consequence of `action`, by the fleet at this moment. */
-export async function listRosterWarnings(action, receiverId) {
-  const fleet = await getJson("v1/fleet");
+/** Return a warning for each harmful consequence of `action`, by the present `fleet`. */
+export function listRosterWarnings(action, receiverId, fleet) {
   const listWarnings = action === "quarantine" ? listQuarantineWarnings : listReleaseWarnings;
   return listWarnings(fleet.receivers[receiverId], fleet).filter(Boolean);
 }

@@ -54,6 +54,7 @@ class SpectrumView {
   legend = createElement("div");
   idleLabel = createElement("span.idle-label", {}, "idle");
   pausedBadge = createBadge("paused");
+  emptyNote = createElement("p.empty-note", { role: "status" });
   selection = null;
   /** The click whose nearest emission is being requested. A later choice cancels it. */
   pendingClick = null;
@@ -74,7 +75,7 @@ class SpectrumView {
     };
     this.data = new WaterfallData(live, () => (this.needsDraw = true));
     this.plot = new WaterfallPlot(this.canvas, live.band, this.view);
-    const plot = createElement("div.plot", {}, this.canvas, this.pausedBadge, this.readout);
+    const plot = createElement("div.plot", {}, this.canvas, this.pausedBadge, this.readout, this.emptyNote);
     this.toolbar = createToolbar(this);
     this.element = createElement(
       "div.spectrum",
@@ -180,6 +181,8 @@ class SpectrumView {
 
   jumpToFrame(frame, channel) {
     this.scrollTo(frame + this.view.spanFrames / 2);
+    // Scrolling stops at the oldest map, which would show another time in place of `frame`.
+    if (frame < this.live.status.oldest_frame) this.view.endFrame = frame + this.view.spanFrames / 2;
     this.selectFrame(frame, channel);
   }
 
@@ -257,6 +260,7 @@ class SpectrumView {
   }
 
   updateInspector() {
+    this.inspector.classList.toggle("not-current", this.view.isLive && !this.live.hasCurrentMap());
     if (this.view.isLive && isViewHeld()) {
       return updateChildren(this.inspectorTitle, [new Text("Held map")]);
     }
@@ -267,7 +271,6 @@ class SpectrumView {
       ? "No map has arrived yet."
       : "Click the waterfall to inspect a map.";
     const fallback = error ? createError(error) : createElement("p.muted", {}, note);
-    this.inspector.classList.toggle("not-current", this.view.isLive && !this.live.hasCurrentMap());
     updateChildren(this.inspectorTitle, [new Text(title)]);
     updateChildren(
       this.inspector,
@@ -297,5 +300,18 @@ class SpectrumView {
     this.pausedBadge.hidden = this.view.isLive;
     const isStale = this.view.isLive && !this.live.hasCurrentMap();
     this.plot.draw(this.data, this.live, this.selection, isStale ? null : this.getShownMap()[1]);
+    this.emptyNote.textContent = this.describeEmptyRows();
+  }
+
+  /** Return why the view's oldest rows are empty, unless the log simply starts within it. */
+  describeEmptyRows() {
+    const { view, live } = this;
+    const { first_frame, oldest_frame } = live.status;
+    const startFrame = view.endFrame - view.spanFrames;
+    if (first_frame < oldest_frame && startFrame < oldest_frame && view.endFrame > first_frame) {
+      return live.describeMissingMap(oldest_frame - 1);
+    }
+    const [fromFrame, toFrame] = this.data.getSavedRange(view);
+    return !view.isLive && fromFrame >= toFrame ? live.describeMissingMap(startFrame) : "";
   }
 }

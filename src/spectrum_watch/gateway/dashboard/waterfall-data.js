@@ -159,9 +159,8 @@ export class WaterfallData {
 
   /** Return the frame's recovered map if it has one, else its live one. */
   async loadMap(frame) {
-    if (frame < this.live.status.oldest_frame || frame >= this.live.endFrame) {
-      throw new Error("No map is saved for that time.");
-    }
+    const cause = this.live.describeMissingMap(frame);
+    if (cause) throw new Error(cause);
     if (!this.maps.has(frame)) {
       this.maps.set(frame, (await getJson("v1/maps", { from_frame: frame, limit: 1 })).maps[0]);
     }

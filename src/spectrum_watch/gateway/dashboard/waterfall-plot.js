@@ -4,7 +4,7 @@
 
 import { getColor } from "./dom.js";
 import { clamp, formatDuration, listTicks, TIME_STEPS_MS } from "./format.js";
-import { convertScoreToLevel, ROW_SHARES, showsScores } from "./waterfall-data.js";
+import { convertScoreToLevel, isResolved, ROW_SHARES, showsScores } from "./waterfall-data.js";
 
 const MIN_CELL_PX = 2;
 const MARGIN = { left: 92, right: 14, top: 104, bottom: 26 };
@@ -102,7 +102,7 @@ export class WaterfallPlot {
     context.drawImage(this.#raster, 0, 0);
     context.font = `11px ${getColor("mono")}`;
     context.textBaseline = "middle";
-    this.#drawTrace(peaks, traceMap);
+    this.#drawTrace(peaks, traceMap, getTraceColorName(traceMap, live));
     this.#drawAxes();
     if (selection) this.#drawSelection(selection);
     if (staleRowCount > 20) {
@@ -195,12 +195,12 @@ export class WaterfallPlot {
     }
   }
 
-  #drawTrace(peaks, map) {
+  #drawTrace(peaks, map, colorName) {
     const { context, width } = this;
     const bottom = TRACE.top + TRACE.height - MARGIN.top;
     const getHeight = (level) => Math.max((level / 255) * TRACE.height, 2);
     const isScore = showsScores(this.view);
-    context.fillStyle = this.#colors.idle;
+    context.fillStyle = this.#colors[colorName];
     context.fillRect(0, bottom, width, -TRACE.height);
     const ticks = isScore
       ? [10, 100, 1000].map((score) => [`${score} σ`, convertScoreToLevel(score)])
@@ -268,6 +268,13 @@ export class WaterfallPlot {
     Object.assign(this.context, { fillStyle: this.#colors[color], textAlign: alignment });
     this.context.fillText(text, x, y);
   }
+}
+
+/** The trace has the idle colour only if its `map` shows that the unlisted channels are idle. */
+function getTraceColorName(map, live) {
+  if (!map) return "panel";
+  if (!isResolved(map)) return map.status;
+  return live.regions.listUncovered(map).length ? "partial" : "idle";
 }
 
 /** Return [start, end) grown to `minSize` and kept within [0, limit). */
