@@ -10,6 +10,7 @@ from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.metrics import encode_metrics
 from spectrum_watch.gateway.metrics_snapshot import encode_snapshot
 from spectrum_watch.gateway.status import build_status
+from spectrum_watch.protocol.records import Exclusion
 from tests.deploy.test_monitoring import parse_samples
 from tests.gateway.mock_cluster import MockCluster, wait_until
 from tests.gateway.test_http import create_client
@@ -56,3 +57,11 @@ def test_isolated_gateway_exports_no_outdated_state_of_the_cluster(tmp_path):
             peer.is_frozen = True
         names = wait_until(lambda: scrape_names(False))
         assert not names & CLUSTER_GAUGES and "last_map_age_seconds" in names
+
+
+def test_silent_radio_is_a_problem(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        mock.log.append(offline_count=1, excluded=((Exclusion.RADIO_SILENT, ((0, 0),)),))
+        mock.start_gateways(0)
+        expected = "receiver-0: its radio is silent"
+        wait_until(lambda: expected in client.get("/v1/status").json()["problems"])

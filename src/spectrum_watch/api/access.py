@@ -33,3 +33,5 @@ class SettingReport(Struct):
     """Each setting's highest version, after any others that have something which it lacks."""
     rotated_nodes: list[str]
     """While two authorities are trusted, the nodes connected with the newer one's certificates."""
+    unix_time: float | None = None
+    """By the gateway's clock."""

@@ -1,5 +1,6 @@
 """Refuses a revocation, a removal or a move that would stop the maps."""
 
+import time
 from collections.abc import Collection, Iterable
 
 from spectrum_watch.api import ClusterStatus, Fleet
@@ -12,6 +13,7 @@ from spectrum_watch.protocol.machine import LINK_PROBLEM_PREFIX
 from spectrum_watch.protocol.records import compute_quorum
 from spectrum_watch.replication.quorum import compute_majority
 
+MAX_CLOCK_OFFSET_S = 3600
 _SITE_ROLES = Role.RECEIVER, Role.RADIO
 
 
@@ -22,6 +24,7 @@ def check_availability(
     remedy: str = "name fewer, start another first, or pass --force",
 ) -> None:
     """Raise if maps could not flow without `nodes`, and without those that are revoked or down."""
+    _check_clock(publisher)
     lost = add_dependent_nodes(cluster, nodes)
     status = publisher.subscriber.get_status() if publisher.report else None
     # Only a serving gateway knows the roster, which omits the retired receivers.
@@ -32,6 +35,17 @@ def check_availability(
         aggregators = set(cluster.configuration.list_nodes(Role.AGGREGATOR))
         aggregators.difference_update(certificates.list_revoked_nodes(cluster, aggregators))
         _check_working_nodes(status, publisher.subscriber.get_fleet(), lost, aggregators, remedy)
+
+
+def _check_clock(publisher: Publisher) -> None:
+    """A revocation is a time. An early one misses certificates, and a late one blocks new ones."""
+    if publisher.report and publisher.report.unix_time is not None:
+        offset_s = time.time() - publisher.report.unix_time
+        if abs(offset_s) > MAX_CLOCK_OFFSET_S:
+            raise InputError(
+                f"this machine's clock differs from the gateway's by {offset_s / 3600:+.1f} h, and "
+                "a revocation depends on it; set it, or pass --force if the gateway's is wrong"
+            )
 
 
 def add_dependent_nodes(cluster: Cluster, nodes: Iterable[NodeId]) -> set[NodeId]:

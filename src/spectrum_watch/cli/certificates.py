@@ -40,11 +40,14 @@ def certify_nodes(
     """Renew outdated certificates. Give the named nodes or radios new keys, and revoke the old."""
     cluster = load_original(directory)
     nodes = [parse_node(cluster, name) for name in names or ()]
-    if nodes and cluster.configuration.tls and authority.has_authority(cluster):
+    if not (cluster.configuration.tls and authority.has_authority(cluster)):
+        with lock_configuration(directory):
+            _issue_certificates(cluster, nodes, keeps_keys=True)
+    elif nodes:
         _replace_keys(cluster, nodes, token, force)
     else:
-        with lock_configuration(directory):
-            _issue_certificates(cluster, nodes)
+        with open_publisher(cluster, token, requires_gateway=False) as publisher:
+            _issue_certificates(publisher.cluster, nodes, keeps_keys=bool(publisher.report))
     certificates.check_authority_expiry(cluster)
 
 
@@ -56,7 +59,7 @@ def _replace_keys(cluster: Cluster, nodes: list[NodeId], token: str | None, forc
             check_availability(cluster, publisher, nodes)
         nodes = nodes + certificates.list_revoked_nodes(cluster, _list_radios(nodes))
         certificates.revoke_certificates(cluster, nodes, f"reissue {format_nodes(nodes)}")
-        _issue_certificates(cluster, nodes)
+        _issue_certificates(cluster, nodes, keeps_keys=bool(publisher.report))
         try:
             if change := publisher.publish_settings():
                 console.print(f"Revoked the previous keys at frame {change.frame}.")
@@ -70,9 +73,9 @@ def _replace_keys(cluster: Cluster, nodes: list[NodeId], token: str | None, forc
             )
 
 
-def _issue_certificates(cluster: Cluster, nodes: Collection[NodeId]) -> None:
+def _issue_certificates(cluster: Cluster, nodes: Collection[NodeId], *, keeps_keys: bool) -> None:
     with error_console.status("Issuing certificates"):
-        issued = certificates.issue_certificates(cluster, nodes)
+        issued = certificates.issue_certificates(cluster, nodes, keeps_keys=keeps_keys)
     revoked = certificates.list_revoked_nodes(cluster, certificates.list_subjects(cluster))
     if issued:
         console.print(f"Issued {len(issued)}: {format_nodes(issued)}")

@@ -14,6 +14,7 @@ from spectrum_watch.cli.options import (
     ChannelCountOption,
     ClusterArgument,
     ProjectionCountOption,
+    TokenOption,
     console,
     error_console,
 )
@@ -145,6 +146,7 @@ def provision_receivers(
             "before the cluster's first start. Otherwise the gateways must confirm it.",
         ),
     ] = False,
+    token: TokenOption = None,
 ) -> None:
     """Add one receiver, or a file of them, to the configuration and issue their certificates."""
     from spectrum_watch.cli.receiver_ids import check_receiver_count
@@ -152,7 +154,7 @@ def provision_receivers(
     from spectrum_watch.cluster.provisioning import LOOPBACK, Location, add_receivers
 
     def list_locations(existing: Sequence[ReceiverSite]) -> list[Location]:
-        check_receiver_count(directory, len(existing), is_offline=offline)
+        check_receiver_count(directory, len(existing), token, is_offline=offline)
         if locations_path is None:
             return [(latitude or 0.0, longitude or 0.0, "default" if region is None else region)]
         return read_new_locations(locations_path, existing)

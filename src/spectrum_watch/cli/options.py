@@ -1,7 +1,9 @@
 """Options and helpers that several commands share."""
 
 import math
+import os
 import re
+import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -13,7 +15,7 @@ from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 
 from spectrum_watch.client.subscriber import Subscriber
-from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.settings import FILE_NAME
 
@@ -91,14 +93,19 @@ def create_subscriber(
     retry_timeout_s: float = 2,
 ) -> Subscriber:
     """Return a client for `urls`. `directory` supplies whatever the other options leave out."""
-    cluster_id = None
+    cluster_id, socket_class = None, ssl.SSLSocket
     if directory is not None:
         cluster = Cluster.load(directory)
         cluster_id = None if urls else cluster.configuration.cluster_id
-        if (directory / FILE_NAME).exists():  # The import is slow, and otherwise changes nothing.
-            from spectrum_watch.cluster.access import list_api_urls, select_token
+        if _has_settings(cluster):  # The import is slow, and otherwise changes nothing.
+            from spectrum_watch.cluster.access import (
+                create_gateway_socket_class,
+                list_api_urls,
+                select_token,
+            )
 
             urls, token = urls or list_api_urls(cluster), token or select_token(cluster, access)
+            socket_class = create_gateway_socket_class(cluster, has_own_authority=not authority)
         urls, token = urls or cluster.get_api_urls(), token or cluster.read_token(access)
         authority = authority or (cluster.authority_path if cluster.configuration.tls else None)
     if not urls:
@@ -109,7 +116,15 @@ def create_subscriber(
         authority_path=authority,
         retry_timeout_s=retry_timeout_s,
         cluster_id=cluster_id,
+        socket_class=socket_class,
     )
+
+
+def _has_settings(cluster: Cluster) -> bool:
+    servers = cluster.configuration.list_nodes(Role.GATEWAY, Role.COORDINATOR, Role.HOLDER)
+    directories = cluster.directory, *map(cluster.get_data_directory, servers)
+    # `Path.exists` raises for a directory that only the service's user may read.
+    return any(os.path.exists(item / FILE_NAME) for item in directories)  # noqa: PTH110
 
 
 def count_frames(duration_s: float, band: Band) -> int:

@@ -9,7 +9,9 @@ from spectrum_watch.configuration import Cluster, Role
 from spectrum_watch.errors import InputError
 
 
-def check_receiver_count(directory: Path, receiver_count: int, *, is_offline: bool) -> None:
+def check_receiver_count(
+    directory: Path, receiver_count: int, token: str | None = None, *, is_offline: bool
+) -> None:
     """Raise if the cluster has more than `receiver_count` receivers, or cannot tell.
 
     A restored directory is identical to a current one of its time, so its files prove nothing.
@@ -19,7 +21,7 @@ def check_receiver_count(directory: Path, receiver_count: int, *, is_offline: bo
     for url in list_api_urls(Cluster.load(directory)):
         try:
             with create_subscriber(
-                directory, [url], None, None, retry_timeout_s=0 if is_offline else 2
+                directory, [url], token, None, retry_timeout_s=0 if is_offline else 2
             ) as subscriber:
                 fleet, status = subscriber.get_fleet(), subscriber.get_status()
         except (GatewayUnavailableError, InputError) as error:

@@ -27,7 +27,7 @@ class UnpublishedError(InputError):
 
 
 class Publisher:
-    """Sends the token to no gateway that is revoked or in `excluded`, unless there is no other."""
+    """Sends the token to no revoked gateway, nor to one in `excluded` unless there is no other."""
 
     def __init__(self, cluster: Cluster, token: str | None, excluded: Collection[NodeId]) -> None:
         self.cluster = cluster = membership.load_current_cluster(cluster)
@@ -42,6 +42,7 @@ class Publisher:
             authority_path=cluster.authority_path if configuration.tls else None,
             retry_timeout_s=RETRY_TIMEOUT_S,
             cluster_id=configuration.cluster_id,
+            socket_class=access.create_gateway_socket_class(cluster),
         )
         self.report: SettingReport | None = None
         """As last fetched. None if no gateway told, for the reason `failure`."""

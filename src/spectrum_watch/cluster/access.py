@@ -1,20 +1,25 @@
 """Selects a command's gateways and token by the cluster directory's signed settings."""
 
+import ssl
 import time
 from collections.abc import Collection
+from contextlib import suppress
 from typing import Literal
 
 from spectrum_watch.api import TokenTable
-from spectrum_watch.cluster.authority import has_authority_key
+from spectrum_watch.cluster.authority import has_authority_key, read_newest_authority
 from spectrum_watch.cluster.certificates import list_revoked_nodes
-from spectrum_watch.cluster.settings import read_setting
+from spectrum_watch.cluster.settings import read_setting, read_setting_set
 from spectrum_watch.configuration import Cluster, NodeId, Role
-from spectrum_watch.protocol.settings import TOKENS
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.settings import FILE_NAME, TOKENS, TRUST, Trust
 from spectrum_watch.tokens import hash_token
+from spectrum_watch.transport.settings import is_authentic, read_setting_file
+from spectrum_watch.transport.tls import create_socket_class
 
 
 def list_api_urls(cluster: Cluster, excluded: Collection[NodeId] = ()) -> list[str]:
-    """Omit the revoked gateways, which would get the token, and then those in `excluded`.
+    """Omit the revoked gateways, whose handshakes would fail, and then those in `excluded`.
 
     Each step applies only if a gateway remains. Only the administrator's directory shows whether
     a revoked gateway has got a new key.
@@ -25,6 +30,35 @@ def list_api_urls(cluster: Cluster, excluded: Collection[NodeId] = ()) -> list[s
     for omitted in (revoked, excluded):
         urls = {node: url for node, url in urls.items() if node not in omitted} or urls
     return list(urls.values())
+
+
+def read_known_trust(cluster: Cluster) -> Trust:
+    """Merge the directory's `TRUST` with the newer copies of the servers on this machine."""
+    settings = read_setting_set(cluster)
+    for node in cluster.configuration.list_nodes(Role.GATEWAY, Role.COORDINATOR, Role.HOLDER):
+        with suppress(InputError):  # Such as a file that only the service's user may read.
+            for setting in read_setting_file(cluster.get_data_directory(node) / FILE_NAME):
+                is_new = setting.name == TRUST and setting not in settings
+                if is_new and is_authentic(cluster, setting, settings.get_trust()):
+                    settings.add_setting(setting, time.time())
+    return settings.get_trust()
+
+
+def create_gateway_socket_class(
+    cluster: Cluster, *, has_own_authority: bool = True
+) -> type[ssl.SSLSocket]:
+    """Without `has_own_authority`, a proxy may present a certificate from any other issuer.
+
+    So may a gateway if `tls/authority.crt` has a newer authority than the known settings.
+    """
+    trust = read_known_trust(cluster)
+    if not (
+        has_own_authority
+        and trust.authorities
+        and read_newest_authority(cluster) in trust.authorities
+    ):
+        trust = Trust(trust.revoked_before)
+    return create_socket_class(trust)
 
 
 def select_token(cluster: Cluster, access: Literal["read", "admin"]) -> str | None:

@@ -46,6 +46,11 @@ def get_history_path(cluster: Cluster) -> Path:
     return cluster.authority_path.with_name("evidence-authorities.crt")
 
 
+def read_newest_authority(cluster: Cluster) -> bytes:
+    """Return the last certificate of `tls/authority.crt`, as DER."""
+    return _read_certificates(cluster.authority_path)[-1].public_bytes(serialization.Encoding.DER)
+
+
 def create_authority(cluster: Cluster) -> None:
     issuer = _generate_authority(cluster)
     if get_history_path(cluster).exists():

@@ -32,13 +32,18 @@ RENEWAL_PERIOD = timedelta(days=90)
 
 
 def issue_certificates(
-    cluster: Cluster, replaced: Collection[NodeId] = (), *, renews_others: bool = True
+    cluster: Cluster,
+    replaced: Collection[NodeId] = (),
+    *,
+    renews_others: bool = True,
+    keeps_keys: bool = True,
 ) -> list[NodeId]:
     """Issue a certificate to each node and radio in `replaced` or without a current one.
 
-    A renewal under the same authority keeps the key, so it leaves nothing to revoke. A revoked
-    node gets one only if it is in `replaced`. A directory without an authority gets a new one,
-    which replaces every certificate. Without `renews_others`, only `replaced` gets certificates.
+    A renewal under the same authority keeps the key, so it leaves nothing to revoke. That
+    would undo a revocation which the directory lacks, so `keeps_keys` requires current settings.
+    A revoked node gets one only if it is in `replaced`. A directory without an authority gets a
+    new one, which replaces every certificate. Without `renews_others`, only `replaced` gets any.
     """
     check_holder_count(cluster)
     _check_owners(cluster, replaced)
@@ -47,6 +52,11 @@ def issue_certificates(
         if settings.read_settings(cluster):
             settings.sign_all_settings(cluster, (), "replace the authority")
     issuer, trust = authority.load_certificate_issuer(cluster), settings.read_trust(cluster)
+    if trust.authorities and issuer.encode_der() not in trust.authorities:
+        raise InputError(
+            f"the nodes do not trust the authority of {cluster.directory}; use the directory that "
+            "ran the last `authority add`"
+        )
     key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer.key.public_key())
     configuration = cluster.configuration
     issued, contents = [], {}
@@ -70,7 +80,7 @@ def issue_certificates(
         if node not in replaced and (previous := _read_certificate(path)):
             if is_revoked(previous, str(node), trust) or _is_current(previous, extensions):
                 continue
-            key = _read_key(path) if _has_extensions(previous, [key_id]) else None
+            key = _read_key(path) if keeps_keys and _has_extensions(previous, [key_id]) else None
         key = key or ec.generate_private_key(ec.SECP256R1())
         subject, start = authority.create_name(str(node)), trust.revoked_before.get(str(node), 0)
         builder = authority.start_certificate(

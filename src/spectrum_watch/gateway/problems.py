@@ -174,8 +174,10 @@ def _list_node_problems(
         roster = record.get_roster() if record else (1 << status.roster_size) - 1
         quarantined = record.get_excluded(Exclusion.QUARANTINED) if record else 0
         absent = roster & ~quarantined & ~convert_to_bitmap(active.connected)
+    silent = record.get_excluded(Exclusion.RADIO_SILENT) if record and status.serving else 0
     return [
         *problems,
+        *describe_receiver_problems(dict.fromkeys(iterate_bits(silent), "its radio is silent")),
         *describe_receiver_problems(dict.fromkeys(iterate_bits(absent), "not connected")),
         *describe_receiver_problems(active.problems),
     ]

@@ -7,11 +7,13 @@ import shutil
 import sqlite3
 import tempfile
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from spectrum_watch.durability import sync_path
+import msgspec
+
+from spectrum_watch.durability import sync_path, write_file
 from spectrum_watch.errors import InputError
 from spectrum_watch.holder.store import (
     DATABASE_NAME,
@@ -22,7 +24,9 @@ from spectrum_watch.holder.store import (
 from spectrum_watch.protocol.cuts import NO_CUT, find_cut
 from spectrum_watch.protocol.records import MapRecord, decode_record
 from spectrum_watch.protocol.replication import Position
+from spectrum_watch.protocol.settings import FILE_NAME, SettingList
 from spectrum_watch.replication.blocks import DamagedBlockError, decode_block
+from spectrum_watch.transport.settings import encode_setting_file, read_setting_file
 
 _PARTIAL_PREFIX = ".partial-"
 
@@ -44,8 +48,12 @@ class LogEnd(NamedTuple):
 def create_backup(
     genesis: Position, data_directory: Path, backup_path: Path, report_progress: ReportProgress
 ) -> LogEnd:
-    """Copy a running or stopped holder's database, and return the copy's commit index."""
-    return _copy_database(genesis, data_directory / DATABASE_NAME, backup_path, report_progress)
+    """Copy a running or stopped holder's database, and return the copy's commit index.
+
+    The copy also gets the holder's signed settings, so that a restored cluster starts with them.
+    """
+    source, settings_path = data_directory / DATABASE_NAME, data_directory / FILE_NAME
+    return _copy_database(genesis, source, backup_path, report_progress, settings_path)
 
 
 def restore_backup(
@@ -57,11 +65,39 @@ def restore_backup(
     """
     for directory in data_directory.glob(f"{_PARTIAL_PREFIX}*"):  # From a killed restore.
         shutil.rmtree(directory)
-    return _copy_database(genesis, backup_path, data_directory / DATABASE_NAME, report_progress)
+    log_end = _copy_database(genesis, backup_path, data_directory / DATABASE_NAME, report_progress)
+    _restore_settings(backup_path, data_directory / FILE_NAME)
+    return log_end
+
+
+def _add_settings(backup: sqlite3.Connection, path: Path) -> None:
+    with suppress(FileNotFoundError), backup:
+        content = path.read_bytes()
+        backup.execute("CREATE TABLE signed_settings (content BLOB NOT NULL)")
+        backup.execute("INSERT INTO signed_settings VALUES (?)", (content,))
+
+
+def _restore_settings(backup_path: Path, path: Path) -> None:
+    """Append the backup's settings to the holder's file. The holder verifies and merges them."""
+    uri = f"{backup_path.resolve().as_uri()}?mode=ro"
+    # A holder's own database and an earlier release's backup have none. The log has them too.
+    with (
+        closing(sqlite3.connect(uri, uri=True)) as backup,
+        suppress(sqlite3.Error, ValueError),
+    ):
+        for (content,) in backup.execute("SELECT content FROM signed_settings").fetchall():
+            settings = msgspec.json.decode(content, type=SettingList).settings
+            write_file(
+                path, encode_setting_file([*read_setting_file(path), *settings]), private=True
+            )
 
 
 def _copy_database(
-    genesis: Position, source: Path, target: Path, report_progress: ReportProgress
+    genesis: Position,
+    source: Path,
+    target: Path,
+    report_progress: ReportProgress,
+    settings_path: Path | None = None,
 ) -> LogEnd:
     if not source.is_file() or not source.stat().st_size:
         raise InputError(f"{source} does not exist or is empty")
@@ -75,6 +111,8 @@ def _copy_database(
             saved = _create_verified_copy(genesis, source, copy, report_progress)
             with closing(sqlite3.connect(copy)) as writer:
                 writer.execute("PRAGMA journal_mode = DELETE")  # One file, readable on any medium.
+                if settings_path:
+                    _add_settings(writer, settings_path)
         except (CorruptStoreError, DamagedBlockError) as error:
             raise DamagedSourceError(f"cannot copy {source}: {error}") from None
         except (sqlite3.Error, StoreError) as error:

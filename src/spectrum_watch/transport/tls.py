@@ -37,7 +37,21 @@ def create_unverified_context(authority_path: Path, certificate_path: Path) -> s
     return context
 
 
-def get_peer_name(connection: ssl.SSLObject) -> str:
+def create_socket_class(trust: Trust) -> type[ssl.SSLSocket]:
+    """Return an `sslsocket_class` that sends nothing to a server which `trust` refuses."""
+
+    class CheckedSocket(ssl.SSLSocket):
+        def do_handshake(self, block: bool = False) -> None:
+            super().do_handshake(block)
+            try:
+                check_peer_certificate(self, trust)
+            except ProtocolError as error:
+                raise ConnectionRefusedError(str(error)) from None
+
+    return CheckedSocket
+
+
+def get_peer_name(connection: ssl.SSLObject | ssl.SSLSocket) -> str:
     certificate: dict[str, Any] = connection.getpeercert() or {}
     subject = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
     return str(subject.get("commonName", ""))
@@ -47,7 +61,7 @@ def is_revoked(certificate: x509.Certificate, name: str, trust: Trust) -> bool:
     return certificate.not_valid_before_utc.timestamp() < trust.revoked_before.get(name, 0)
 
 
-def check_peer_certificate(connection: ssl.SSLObject, trust: Trust) -> bool:
+def check_peer_certificate(connection: ssl.SSLObject | ssl.SSLSocket, trust: Trust) -> bool:
     """Raise unless `trust` accepts it. Return whether the newer of two authorities issued it.
 
     OpenSSL has verified it, but a context cannot forget an authority, nor judge an open link again.
@@ -56,6 +70,10 @@ def check_peer_certificate(connection: ssl.SSLObject, trust: Trust) -> bool:
     if not trust.authorities and name not in trust.revoked_before:
         return False
     certificate = x509.load_der_x509_certificate(connection.getpeercert(binary_form=True) or b"")
+    return check_certificate(certificate, name, trust)
+
+
+def check_certificate(certificate: x509.Certificate, name: str, trust: Trust) -> bool:
     if is_revoked(certificate, name, trust):
         raise ProtocolError(
             f"the certificate of {name} is revoked; `spectrum-watch certify` issues another"

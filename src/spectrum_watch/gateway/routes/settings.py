@@ -34,7 +34,7 @@ async def get_settings(gateway: CurrentGateway) -> Response:
     """Return the signed settings in force."""
     log = gateway.log
     nodes = [str(node) for node in log.rotation.list_rotated_nodes()]
-    return JsonResponse(SettingReport(list(log.settings.in_force), nodes))
+    return JsonResponse(SettingReport(list(log.settings.in_force), nodes, time.time()))
 
 
 @router.post(

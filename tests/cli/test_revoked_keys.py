@@ -1,0 +1,125 @@
+"""What commands do about keys that are revoked, also where their directory does not know it."""
+
+import shutil
+import time
+from contextlib import nullcontext
+from datetime import timedelta
+
+import pytest
+
+from spectrum_watch.api import SettingReport
+from spectrum_watch.cli import certificates as commands
+from spectrum_watch.cli import options, settings
+from spectrum_watch.cli.cluster import provision_receivers
+from spectrum_watch.client.errors import GatewayUnavailableError
+from spectrum_watch.cluster import authority, certificates
+from spectrum_watch.cluster.settings import sign_all_settings
+from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
+from spectrum_watch.protocol.settings import FILE_NAME
+from spectrum_watch.signatures import Signer
+from tests.cli.test_revocation_properties import GATEWAY, ISOLATED_GATEWAY, ModelCluster
+from tests.gateway.mock_cluster import READ_TOKEN, MockCluster
+
+
+@pytest.fixture
+def model(tmp_path, monkeypatch):
+    """The gateways' certificates are due for renewal."""
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "GATEWAY_VALIDITY", timedelta(days=80))
+        model = ModelCluster(tmp_path)
+    monkeypatch.setattr(settings, "Subscriber", lambda *_, **__: model)
+    return model
+
+
+@pytest.fixture
+def mock(tmp_path):
+    (directory := tmp_path / "deployed").mkdir()
+    with MockCluster(directory, tls=True) as mock:
+        mock.log.append([3])
+        mock.start_gateways(0)
+        yield mock
+
+
+def copy_cluster(cluster, directory):
+    ignore = shutil.ignore_patterns("data", "run")
+    return Cluster.load(shutil.copytree(cluster.directory, directory, ignore=ignore))
+
+
+@pytest.mark.parametrize("case", ["revoked", "reissued", "server"])
+def test_command_sends_no_request_to_a_revoked_key(mock, tmp_path, case):
+    cluster = copy_cluster(mock.cluster, tmp_path / "original")
+    arguments = cluster.directory, mock.urls[:1], None, None
+    with options.create_subscriber(*arguments) as subscriber:
+        assert subscriber.get_status().gateway == 0
+    certificates.revoke_certificates(cluster, [GATEWAY], "stolen")
+    if case == "reissued":
+        certificates.issue_certificates(cluster, [GATEWAY])
+    elif case == "server":  # Its package is older than the revocation, which its holder has.
+        (data_directory := cluster.get_data_directory(NodeId(Role.HOLDER, 1))).mkdir(parents=True)
+        shutil.move(cluster.directory / FILE_NAME, data_directory)
+    with (
+        options.create_subscriber(*arguments, retry_timeout_s=0) as subscriber,
+        pytest.raises(GatewayUnavailableError, match="gateway-0 is revoked"),
+    ):
+        subscriber.get_status()
+
+
+@pytest.mark.parametrize("is_retired", [True, False])
+def test_command_refuses_a_retired_authority_but_not_a_newer_one(mock, tmp_path, is_retired):
+    cluster = copy_cluster(mock.cluster, tmp_path / "client")
+    served, other = (
+        authority.load_current_authority(cluster),
+        authority.create_next_authority(cluster),
+    )
+    sign_all_settings(cluster, (other.encode_der(),), "")
+    listed = (served, other) if is_retired else (other, served)
+    cluster.authority_path.write_bytes(
+        b"".join(authority.encode_certificate(x.certificate) for x in listed)
+    )
+    refusal = (
+        pytest.raises(GatewayUnavailableError, match="retired") if is_retired else nullcontext()
+    )
+    with options.create_subscriber(cluster.directory, mock.urls[:1], None, None) as client, refusal:
+        assert client.get_status().gateway == 0
+
+
+def test_provision_takes_a_token(mock, tmp_path):
+    cluster = copy_cluster(mock.cluster, tmp_path / "original")
+    shutil.rmtree(cluster.directory / "tokens")
+    mock.start_gateways(1)
+    with pytest.raises(InputError, match="token"):
+        provision_receivers(cluster.directory)
+    provision_receivers(cluster.directory, token=READ_TOKEN)
+
+
+@pytest.mark.parametrize("is_serving", [True, False])
+def test_renewal_in_a_restored_directory_certifies_no_revoked_key(model, is_serving):
+    restored = model.copy_original("restored")
+    path = restored.get_certificate_path(ISOLATED_GATEWAY)
+    stolen = Signer(path)
+    commands.revoke_nodes(model.original, [ISOLATED_GATEWAY], force=True)
+    model.is_serving = is_serving
+    commands.certify_nodes(restored.directory)
+    renewed = Signer(path)
+    has_same_key = renewed.compute_mac(b"") == stolen.compute_mac(b"")
+    assert renewed.certificate == stolen.certificate or not has_same_key
+
+
+def test_directory_issues_nothing_under_an_authority_that_another_has_replaced(model):
+    other = model.copy_original("other")
+    commands.add_authority(model.original.directory)
+    commands.add_authority(other.directory)
+    assert (
+        authority.load_next_authority(other).encode_der() in model.stores[GATEWAY].trust.authorities
+    )
+    with pytest.raises(InputError, match="do not trust the authority"):
+        commands.certify_nodes(model.original.directory)
+
+
+@pytest.mark.parametrize("offset_s", [-2 * 86_400, 2 * 86_400])
+def test_revocation_is_refused_under_a_wrong_clock(model, monkeypatch, offset_s):
+    report = SettingReport([], [], time.time() + offset_s)
+    monkeypatch.setattr(model, "get_object", lambda *_: report)
+    with pytest.raises(InputError, match="clock differs"):
+        commands.revoke_nodes(model.original, [NodeId(Role.RECEIVER, 0)])
