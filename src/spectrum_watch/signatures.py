@@ -75,6 +75,8 @@ def load_signer(path: Path) -> Signer | None:
 class Authority:
     def __init__(self, path: Path) -> None:
         """`path` may hold several certificates, for a cluster whose authority was replaced."""
+        self.signers: dict[x509.Certificate, str] = {}
+        """The name in each certificate whose signature `identify_signer` has accepted."""
         try:
             self._certificates = tuple(x509.load_pem_x509_certificates(path.read_bytes()))
         except (OSError, ValueError) as error:
@@ -103,6 +105,7 @@ class Authority:
             key.verify(signature, text.encode(), _ALGORITHM)
         except InvalidSignature:
             raise InputError(f"the signature of {identity.name} does not match the data") from None
+        self.signers[certificate] = identity.name
         return identity
 
 

@@ -92,7 +92,7 @@ def revoke_keys(
     force: ForceOption = False,
     token: TokenOption = None,
 ) -> None:
-    """Close the nodes' links, and refuse their keys for good. A receiver includes its radio."""
+    """Make all nodes and commands refuse these nodes' keys. A receiver includes its radio."""
     cluster = load_original(cluster_directory)
     _require_tls(cluster)
     nodes = [parse_node(cluster, name) for name in names]

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import Literal
 
 from spectrum_watch.api import TokenTable
-from spectrum_watch.cluster.authority import has_authority_key, read_newest_authority
+from spectrum_watch.cluster.authority import has_authority_key, read_listed_authorities
 from spectrum_watch.cluster.certificates import list_revoked_nodes
 from spectrum_watch.cluster.settings import read_setting, read_setting_set
 from spectrum_watch.configuration import Cluster, NodeId, Role
@@ -33,7 +33,10 @@ def list_api_urls(cluster: Cluster, excluded: Collection[NodeId] = ()) -> list[s
 
 
 def read_known_trust(cluster: Cluster) -> Trust:
-    """Merge the directory's `TRUST` with the newer copies of the servers on this machine."""
+    """Merge the directory's `TRUST` with the newer copies of the servers on this machine.
+
+    The authorities are those of `tls/authority.crt` if that has a newer one than the settings.
+    """
     settings = read_setting_set(cluster)
     for node in cluster.configuration.list_nodes(Role.GATEWAY, Role.COORDINATOR, Role.HOLDER):
         with suppress(InputError):  # Such as a file that only the service's user may read.
@@ -41,24 +44,17 @@ def read_known_trust(cluster: Cluster) -> Trust:
                 is_new = setting.name == TRUST and setting not in settings
                 if is_new and is_authentic(cluster, setting, settings.get_trust()):
                     settings.add_setting(setting, time.time())
-    return settings.get_trust()
+    trust, listed = settings.get_trust(), read_listed_authorities(cluster)
+    is_current = not listed or listed[-1] in trust.authorities
+    return trust if is_current else Trust(trust.revoked_before, listed)
 
 
 def create_gateway_socket_class(
     cluster: Cluster, *, has_own_authority: bool = True
 ) -> type[ssl.SSLSocket]:
-    """Without `has_own_authority`, a proxy may present a certificate from any other issuer.
-
-    So may a gateway if `tls/authority.crt` has a newer authority than the known settings.
-    """
+    """Without `has_own_authority`, a proxy may present a certificate from any other issuer."""
     trust = read_known_trust(cluster)
-    if not (
-        has_own_authority
-        and trust.authorities
-        and read_newest_authority(cluster) in trust.authorities
-    ):
-        trust = Trust(trust.revoked_before)
-    return create_socket_class(trust)
+    return create_socket_class(trust if has_own_authority else Trust(trust.revoked_before))
 
 
 def select_token(cluster: Cluster, access: Literal["read", "admin"]) -> str | None:

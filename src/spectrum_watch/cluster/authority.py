@@ -46,9 +46,10 @@ def get_history_path(cluster: Cluster) -> Path:
     return cluster.authority_path.with_name("evidence-authorities.crt")
 
 
-def read_newest_authority(cluster: Cluster) -> bytes:
-    """Return the last certificate of `tls/authority.crt`, as DER."""
-    return _read_certificates(cluster.authority_path)[-1].public_bytes(serialization.Encoding.DER)
+def read_listed_authorities(cluster: Cluster) -> tuple[bytes, ...]:
+    """Return the DER certificates in `tls/authority.crt`, oldest first. A missing file has none."""
+    listed = _read_certificates(cluster.authority_path) if cluster.authority_path.exists() else []
+    return tuple(item.public_bytes(serialization.Encoding.DER) for item in listed)
 
 
 def create_authority(cluster: Cluster) -> None:

@@ -47,11 +47,13 @@ class SettingFreshness:
 
     def create_error(self) -> UnavailableError:
         now = time.monotonic()
-        silent = [str(n) for n, item in enumerate(self._holders) if not item.is_serving(now)]
-        return UnavailableError(
-            "this gateway reaches no serving holder that knows which tokens are in force"
-            + (f"; unreachable or recovering: holder {', '.join(silent)}" if silent else "")
-        )
+        states = [
+            f"; holder-{number} is {'recovering' if holder.is_reachable(now) else 'unreachable'}"
+            for number, holder in enumerate(self._holders)
+            if not holder.is_serving(now)
+        ]
+        reason = "this gateway reaches no serving holder that knows which tokens are in force"
+        return UnavailableError(reason + "".join(states))
 
     def has_delivered(self, sent_at: float) -> bool:
         """Return whether most holders, or one with a leader, have what was sent by `sent_at`."""

@@ -1,6 +1,7 @@
 """Mutual TLS. A certificate's common name and first DNS name are its node's id."""
 
 import ssl
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
@@ -70,10 +71,10 @@ def check_peer_certificate(connection: ssl.SSLObject | ssl.SSLSocket, trust: Tru
     if not trust.authorities and name not in trust.revoked_before:
         return False
     certificate = x509.load_der_x509_certificate(connection.getpeercert(binary_form=True) or b"")
-    return check_certificate(certificate, name, trust)
+    return _check_certificate(certificate, name, trust)
 
 
-def check_certificate(certificate: x509.Certificate, name: str, trust: Trust) -> bool:
+def _check_certificate(certificate: x509.Certificate, name: str, trust: Trust) -> bool:
     if is_revoked(certificate, name, trust):
         raise ProtocolError(
             f"the certificate of {name} is revoked; `spectrum-watch certify` issues another"
@@ -84,6 +85,17 @@ def check_certificate(certificate: x509.Certificate, name: str, trust: Trust) ->
         if _is_issued_by(certificate, authority):
             return index > 0
     raise ProtocolError(f"the certificate of {name} is from a retired authority")
+
+
+def list_refused_names(certificates: Mapping[x509.Certificate, str], trust: Trust) -> list[str]:
+    """Return the names of the `certificates` that are revoked, or from a retired authority."""
+    names = set()
+    for certificate, name in certificates.items():
+        try:
+            _check_certificate(certificate, name, trust)
+        except ProtocolError:
+            names.add(name)
+    return sorted(names)
 
 
 @lru_cache(maxsize=4096)
