@@ -157,6 +157,7 @@ def test_rotation_ends_only_once_every_node_has_moved_and_keeps_old_evidence(liv
     receiver = NodeId(Role.RECEIVER, 0)
     old_path.write_bytes(live.cluster.get_certificate_path(receiver).read_bytes())
     run_command("export", bundle, "--from", "-2s", "-C", directory)
+    assert "WARNING" not in run_command("verify", bundle, "-C", directory).stdout
     run_command("authority", "add", directory)
     run_command("certify", directory)
     assert "receiver 0-39" in read_error("authority", "retire", directory)
@@ -178,4 +179,5 @@ def test_rotation_ends_only_once_every_node_has_moved_and_keeps_old_evidence(liv
         peer.send_hello(receiver)
         assert "retired authority" in peer.read_refusal()
     run_command("verify", bundle, "--authority", directory / "tls/evidence-authorities.crt")
+    assert "signed are revoked or retired" in run_command("verify", bundle, "-C", directory).stdout
     assert "not issued" in read_error("verify", bundle, "--authority", live.cluster.authority_path)

@@ -10,9 +10,10 @@ import pytest
 from spectrum_watch.cluster.settings import sign_settings
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.protocol.control import Change
+from spectrum_watch.protocol.reads import Read
 from spectrum_watch.protocol.settings import FILE_NAME, TOKENS, SettingUpdate, TokenEntry
 from spectrum_watch.tokens import hash_token
-from tests.gateway.mock_cluster import ADMIN_TOKEN, READ_TOKEN, MockCluster, wait_until
+from tests.gateway.mock_cluster import ADMIN_TOKEN, READ_TOKEN, MockCluster, MockPeer, wait_until
 
 ROSTER_CHANGE = {"action": "quarantine", "receiver_ids": [3]}
 OTHER_TOKEN = "other-token-0123456789abc"
@@ -136,3 +137,30 @@ def test_setting_is_refused_if_another_precedes_it_in_the_log(mock, monkeypatch)
     content = msgspec.json.encode(sign_revocation(mock, READ_TOKEN))
     assert send_request(mock, "/v1/settings", content=content) == 409
     assert held[0].is_setting and not mock.coordinator.changes
+
+
+def test_every_logged_revocation_returns_after_all_nodes_have_lost_their_files(mock):
+    for token in ADMIN_TOKEN, OTHER_TOKEN:  # Release 1.0.0 could save both as version 1.
+        mock.log.append(attachments=[encode_attachment(setting=sign_revocation(mock, token))])
+    mock.cluster.get_token_path("admin").write_text(f"{ADMIN_TOKEN}\n{OTHER_TOKEN}\n")
+    mock.log.append(frame_count=10_000)
+    mock.log.append()
+    mock.start_gateways(0)
+    for token in ADMIN_TOKEN, OTHER_TOKEN:
+        wait_until(lambda token=token: send_request(mock, "/v1/fleet", token) == 401)
+
+
+@pytest.mark.xfail(strict=True, reason="only a current index shows what the log has revoked")
+def test_logged_revocation_applies_before_the_index_is_current(mock, monkeypatch):
+    mock.log.append(attachments=[encode_attachment(setting=sign_revocation(mock, ADMIN_TOKEN))])
+    mock.log.append(frame_count=10_000)
+    mock.log.append()
+    handle_message = MockPeer.handle_message
+
+    def ignore_reads(peer, sender, message, now):
+        if not isinstance(message, Read):
+            handle_message(peer, sender, message, now)
+
+    monkeypatch.setattr(MockPeer, "handle_message", ignore_reads)
+    mock.start_gateways(0)
+    assert send_request(mock, "/v1/fleet") != 200

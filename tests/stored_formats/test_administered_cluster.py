@@ -21,17 +21,19 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from spectrum_watch.api import IncidentPage
+from spectrum_watch.cli.evidence import report_bundle
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.gateway.credentials import TokenRegistry
-from spectrum_watch.gateway.history import changes, incidents
+from spectrum_watch.gateway.history import incidents
+from spectrum_watch.gateway.logged_settings import merge_logged_settings
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.holder.store import DATABASE_NAME, SqliteStore, get_genesis
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import decode_frames, decode_record, extend_hash
 from spectrum_watch.protocol.servers import ServerLists
-from spectrum_watch.protocol.settings import FILE_NAME, SERVERS
+from spectrum_watch.protocol.settings import FILE_NAME, SERVERS, Trust
 from spectrum_watch.replication.archive import Archive, read_segments
 from spectrum_watch.replication.blocks import decode_block
 from spectrum_watch.simulation.harness import connect_subscriber
@@ -108,7 +110,13 @@ def test_truncated_log_keeps_actions_and_settings(cluster, settings, expected, i
     reader = update_index(LogReader(*arguments, get_cut=lambda: state.cut))
     incident = incidents.find_incident(reader, expected["incident_id"], end_frame)
     assert (incident.state, incident.actions[0].note) == ("acknowledged", "sample")
-    assert changes.read_signed_settings(reader, end_frame) == settings.settings
+    assert merge_logged_settings(reader, end_frame, cluster) == list(settings.in_force)
+
+
+def test_backup_of_an_empty_log_restores_its_holders_settings(cluster, settings):
+    (cluster.directory / FILE_NAME).unlink()
+    run_command("restore", cluster.directory, SAMPLE / "with-settings.backup", "--holder", 1)
+    assert SettingStore(cluster, NodeId(Role.HOLDER, 1)).settings == settings.settings
 
 
 def test_archive_has_the_removed_maps(cluster, expected):
@@ -125,6 +133,13 @@ def test_bundle_after_the_cut_is_authentic(expected):
     path, authority_path = SAMPLE / "sample.evidence.jsonl", SAMPLE / "tls" / "authority.crt"
     assert verify_bundle(path).summary.final_hash == expected["final_hash"]
     assert "It is authentic" in run_command("verify", path, "--authority", authority_path).stdout
+
+
+def test_verdict_names_a_signer_that_is_revoked(capsys):
+    path, authority_path = SAMPLE / "sample.evidence.jsonl", SAMPLE / "tls" / "authority.crt"
+    trust = Trust({"gateway-0": 2**40, "gateway-1": 1, "receiver-0": 2**40})
+    report_bundle(path, authority_path, None, True, trust=trust)
+    assert json.loads(capsys.readouterr().out)["revoked_signers"] == ["gateway-0"]
 
 
 def record_history(cluster, subscriber, radios, target):

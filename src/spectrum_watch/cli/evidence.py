@@ -14,7 +14,9 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.formats.evidence import Bundle, Manifest, RecordLine, verify_bundle
 from spectrum_watch.formats.log_range import Entry
 from spectrum_watch.protocol.redactions import redact_record
+from spectrum_watch.protocol.settings import Trust
 from spectrum_watch.signatures import Authority
+from spectrum_watch.transport.tls import list_refused_names
 
 _MAP_PREFIX = b'{"frame":'
 
@@ -25,13 +27,21 @@ def report_bundle(
     subscriber: Subscriber | None,
     as_json: bool,
     allow_unsigned: bool = False,
+    trust: Trust | None = None,
 ) -> None:
     """Verify a bundle offline, and against the service if there is a `subscriber`."""
     with path.open("rb") as file:
         if file.read(len(_MAP_PREFIX)) == _MAP_PREFIX:
             raise InputError(f"{path} is not an evidence bundle; replay output needs --dataset")
+    authority = Authority(authority_path) if authority_path else None
     with error_console.status("Verifying"):
-        bundle = verify_bundle(path, Authority(authority_path) if authority_path else None)
+        bundle = verify_bundle(path, authority)
+    revoked_signers = list_refused_names(authority.signers, trust) if authority and trust else None
+    if revoked_signers and not as_json:
+        print(
+            f"WARNING: the keys with which {', '.join(revoked_signers)} signed are revoked or "
+            "retired. Whoever has such a key can sign anything, with any date."
+        )
     if allow_unsigned and bundle.unsigned_frames and not subscriber:
         raise InputError("--allow-unsigned needs --url or -C, to compare with the service")
     if bundle.signed_by and bundle.unsigned_frames and not allow_unsigned:
@@ -58,6 +68,7 @@ def report_bundle(
                 "final_hash": summary.final_hash,
                 "sha256": summary.sha256,
                 "signed_by": bundle.signed_by,
+                "revoked_signers": revoked_signers,
                 "unsigned_frames": [(span.start, span.stop) for span in bundle.unsigned_frames],
                 "single_receiver_counts": dict(bundle.single_receiver_counts),
                 "detection_limit_db": bundle.detection_limit_db,

@@ -23,6 +23,7 @@ from spectrum_watch.cli.options import (
 )
 from spectrum_watch.cli.reporting import complete_summary, print_summary
 from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.cluster.access import read_known_trust
 from spectrum_watch.cluster.authority import get_history_path
 from spectrum_watch.configuration import Cluster
 from spectrum_watch.errors import InputError
@@ -79,7 +80,8 @@ def verify_path(
             else nullcontext() as client
         ):
             authority = authority or _find_authority(cluster_directory)
-            report_bundle(path, authority, client, as_json, allow_unsigned)
+            trust = read_known_trust(Cluster.load(cluster_directory)) if cluster_directory else None
+            report_bundle(path, authority, client, as_json, allow_unsigned, trust)
         return
     (print_json if as_json else print_summary)(summary)
     if summary.agreement and summary.agreement.match_rate_over_contributors < MIN_MATCH_RATE:

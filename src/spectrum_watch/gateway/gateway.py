@@ -69,7 +69,7 @@ class Gateway:
         self._catalog_task = self._catalog and asyncio.create_task(self._catalog.check_forever())
         self._site_task = asyncio.create_task(self.sites.seed_until_saved())
         self._token_task = asyncio.create_task(self.token_watcher.watch_forever())
-        restoration = restore_settings(self.log, self.index, self.report_pool)
+        restoration = restore_settings(self.cluster, self.log, self.index, self.report_pool)
         self._setting_task = asyncio.create_task(restoration)
         preloads = asyncio.gather(
             self.stream_pool.preload("spectrum_watch.gateway.maps"),

@@ -126,12 +126,12 @@ def read_changes(reader: LogReader, end_frame: int, all_kinds: bool = False) -> 
     return encode_json(api.ChangeList(changes[::-1]))
 
 
-def read_signed_settings(reader: LogReader, end_frame: int) -> dict[str, SignedSetting]:
-    """Return the last saved version of each setting, by name."""
+def iterate_signed_settings(reader: LogReader, end_frame: int) -> Iterator[SignedSetting]:
+    """Yield every saved version of the settings, in the log's order."""
     query = "SELECT attachment FROM changes WHERE licence_count IS NULL ORDER BY rowid"
     with open_snapshot(reader, end_frame) as database:
         settings = (decode_attachment(data).setting for (data,) in database.execute(query))
-        return {setting.name: setting for setting in settings if setting}
+        yield from filter(None, settings)
 
 
 def _is_listed_by_default(change: api.SavedChange) -> bool:
