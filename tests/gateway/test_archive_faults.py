@@ -113,6 +113,8 @@ def test_archive_of_a_replaced_log_is_reported_and_not_served(truncated, faulty_
 def test_stream_ends_at_a_gap_unless_another_gateway_has_the_file(truncated, faulty_paths):
     faulty_paths[1].unlink()
     restart_faulty_gateway(truncated)
+    with create_client(truncated.urls[0]) as client:
+        wait_for_problem(client, f"lacks frames {MISSING_FRAME} to {CUT_FRAMES[1] - 1}")
     frames = []
     with (
         Subscriber(truncated.urls[:1]) as subscriber,

@@ -31,10 +31,19 @@ class ArchiveCatalog:
         self._read_errors: dict[range, ArchiveReadError] = {}
 
     def describe_problem(self) -> str | None:
-        """Name the newest unusable file, since each can make those before it unusable too."""
+        """Name the newest gap or unusable file, since each can make earlier files unusable."""
         errors: dict[range, Exception] = {**self._chain.errors, **self._read_errors}
-        if self._listing_problem or not errors:
+        if self._listing_problem:
             return self._listing_problem
+        if gaps := self._chain.gaps:
+            gap, format_time = gaps[-1], self._log.configuration.band.format_time
+            return (
+                f"{self._archive.directory} lacks frames {gap.start} to {gap[-1]} "
+                f"({format_time(gap.start)} to {format_time(gap.stop)}); copy their files from "
+                "another gateway's archive or a mirror"
+            )
+        if not errors:
+            return None
         error = errors[max(errors, key=lambda file: file.stop)]
         return f"{error} ({len(errors)} files are affected)" if len(errors) > 1 else str(error)
 

@@ -30,6 +30,10 @@ from spectrum_watch.replication.archive import read_segments
 WORK_DIRECTORY_NAME = "snapshot"
 
 
+class _NoRoomError(OSError):
+    """Unlike after other failures, the snapshot's files are deleted."""
+
+
 class Snapshot(NamedTuple):
     path: Path
     hash: bytes
@@ -77,6 +81,7 @@ def create_snapshot(
                 end_frame = frame if position.end_frame < frame else reader.get_end_frame()
                 end_frame = min(end_frame, max(frame, position.end_frame + 1000))
                 position = index_batch(reader, database, position, end_frame, migration)
+                _require_room(directory)
                 yield None
             start_frame = find_needed_frame(reader, database, min(frame, required_frame))
             with database:
@@ -85,7 +90,21 @@ def create_snapshot(
                 write_position(database, position)
             verify_index(reader)
             path = directory / "snapshot.zst"
-            yield Snapshot(path, write_snapshot(database, path), start_frame)
-    except CorruptIndexError:
-        shutil.rmtree(directory)
+            snapshot_hash = write_snapshot(database, path)
+            _require_room(directory)
+            yield Snapshot(path, snapshot_hash, start_frame)
+    except (UnavailableError, OSError) as error:
+        if isinstance(error, CorruptIndexError | _NoRoomError) or not _has_room(directory):
+            shutil.rmtree(directory)
         raise
+
+
+def _has_room(directory: Path) -> bool:
+    """The snapshot's files may take half of the free space. The live index needs the rest."""
+    size = sum(path.stat().st_size for path in directory.iterdir())
+    return size <= shutil.disk_usage(directory).free
+
+
+def _require_room(directory: Path) -> None:
+    if not _has_room(directory):
+        raise _NoRoomError(f"the snapshot needs over half of the free space in {directory.parent}")

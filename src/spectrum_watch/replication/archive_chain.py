@@ -5,7 +5,7 @@ the log's records up to there, and its own start is then a position of the log a
 """
 
 from bisect import bisect_right, insort
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -38,6 +38,8 @@ class ArchiveChain:
     def __init__(self, archive: Archive) -> None:
         self.errors: dict[range, ArchiveError] = {}
         """By file, why it cannot supply removed frames that no other file supplies."""
+        self.gaps: list[range] = []
+        """The removed frames after the oldest file's that no file has."""
         self._archive = archive
         self._chained: dict[range, _ChainedFile] = {}
         self._lookup: tuple[list[range], dict[range, tuple[range, FileVersion | None]]] = [], {}
@@ -81,6 +83,7 @@ class ArchiveChain:
         }
         spans = sorted(files, key=attrgetter("start", "stop"))
         self._chained, self._lookup = chained, (spans, files)
+        self.gaps = list(_iterate_gaps(versions, end_frame))
         self.errors = {
             file: errors.get(file) or self._create_error(file)
             for file in versions
@@ -92,6 +95,14 @@ class ArchiveChain:
             f"the hashes of {self._archive.get_path(file)} do not lead to this cluster's log: "
             f"replace any missing or damaged later file, or {SUPERSEDED_LOG_ADVICE}"
         )
+
+
+def _iterate_gaps(files: Iterable[range], end_frame: int) -> Iterator[range]:
+    frame = None
+    for file in (*files, range(end_frame, end_frame)):
+        if frame is not None and frame < file.start:
+            yield range(frame, file.start)
+        frame = max(frame or 0, file.stop)
 
 
 def _is_covered(spans: list[range], frames: range) -> bool:

@@ -32,6 +32,7 @@ def write_snapshot(database: sqlite3.Connection, path: Path) -> bytes:
     database.execute("VACUUM INTO ?", (str(copy),))
     with copy.open("rb") as source, path.open("w+b") as target:
         zstandard.ZstdCompressor(level=9).copy_stream(source, target)
+        copy.unlink()
         target.seek(0)
         return hashlib.file_digest(target, "sha256").digest()
 
