@@ -43,8 +43,15 @@ def is_contiguous(end_frame: int, next_frame: int, frame_period_s: float) -> boo
 
 class Arrivals:
     def __init__(
-        self, frame_period_s: float, runs: list[Run], find_stored_span: Callable[[int, int], range]
+        self,
+        frame_period_s: float,
+        runs: list[Run],
+        find_stored_span: Callable[[int, int], range],
+        disputed: FrameSet,
     ) -> None:
+        self.disputed = disputed
+        """The cluster's clock proved these frames, and then stepped back to before them. It was
+        wrong at one of the two times, so they are neither proven nor early."""
         self._frame_period_s, self._find_stored_span = frame_period_s, find_stored_span
         self._max_burst_count = 2 * (math.floor(2 * RESOLUTION_S / frame_period_s) + 1)
         """A backlog passes an offset twice if it stalls there, with at most this many frames."""
@@ -76,6 +83,10 @@ class Arrivals:
             runs.pop()
         self._set_runs([*runs, run])
 
+    def dispute_frames(self, first_frame: int, end_frame: int) -> None:
+        self.disputed.add_range(first_frame, end_frame)
+        self._set_runs(self.runs)
+
     def continue_backlog(self, offset_s: float, now: float) -> bool:
         """Give the last run the offset of a proven frame, if that is of the same burst."""
         if is_backlog := bool(self.runs) and self._is_backlog(self.runs[-1], offset_s, now):
@@ -89,6 +100,7 @@ class Arrivals:
 
     def remove_frames(self, first_frame: int, end_frame: int) -> None:
         if self.unproven.intersect_range(first_frame, end_frame).range_count:
+            self.disputed.remove_range(first_frame, end_frame)
             parts = (_split_run(run, first_frame, end_frame) for run in self.runs)
             self._set_runs([part for pair in parts for part in pair])
 
@@ -152,8 +164,8 @@ class Arrivals:
     def _set_runs(self, runs: list[Run]) -> None:
         self.runs = limit_runs([run for run in runs if run.first_frame < run.end_frame])
         """In order of arrival."""
-        self.unproven = FrameSet()
-        """The frames of all runs. These sets can include frames without a measurement."""
+        self.unproven = self.disputed.copy()
+        """With the frames of all runs. These sets can include frames without a measurement."""
         self.early = FrameSet()
         for run in self.runs:
             self.unproven.add_range(run.first_frame, run.end_frame)

@@ -102,10 +102,16 @@ class Ingest:
         self._counters = counters
         owner = format_owner(receiver_id, configuration.cluster_id)
         self._state_file = state = StateFile(files, owner, boot_id)
-        self._store = MeasurementStore(band, files, owner, state.exists)
+        self.calibration_db = configuration.receivers[receiver_id].calibration_db or 0.0
+        self._store = MeasurementStore(
+            band, files, owner, state.exists, self.calibration_db, state.calibrations
+        )
         self.clock = ReceiverClock(read_wall_clock, state.limit)
         self._arrivals = Arrivals(
-            band.frame_period_ms / 1000, state.read_runs(), self._store.find_span
+            band.frame_period_ms / 1000,
+            state.read_runs(),
+            self._store.find_span,
+            state.read_disputed_frames(),
         )
         self._suspensions = SuspensionDetector(read_wall_clock, read_wall_offset, state.wall_offset)
         self._replaced = FrameSet()
@@ -240,9 +246,7 @@ class Ingest:
 
     def observe_reply(self, reply: ClockReply, now: float) -> None:
         if self._clock_check.observe_reply(reply, now):
-            # Frame numbers from a clock that was ahead do not show what the radio has skipped.
-            self.newest_frame, self._skipped_end_frame = -1, 0
-            self.invalidation_count += 1
+            self._reset_radio_position()
         if self._restart_frame == FRAME_LIMIT and self.clock.has_upper_bound:
             self._restart_frame = self._clock_check.get_future_frame(now)
         self._check_arrivals(now)
@@ -314,6 +318,8 @@ class Ingest:
         for run in self._arrivals.runs:
             if run.end_frame > previous_frame:
                 end_frame = min(end_frame, run.first_frame)
+        for start, _ in self._arrivals.disputed.list_ranges_within(previous_frame, end_frame, 1):
+            end_frame = start
         if end_frame <= first_frame:
             return None
         end_frame = self._store.find_span(first_frame, end_frame).start
@@ -342,7 +348,7 @@ class Ingest:
         return (
             self._store.current is not None
             and not self._store.has_unindexed_log
-            and not self._arrivals.runs
+            and not self._arrivals.unproven.range_count
             and not self._clock_check.is_undecided
             and self.clock.has_upper_bound
         )
@@ -388,9 +394,11 @@ class Ingest:
         return self._clock_check.is_awaiting_proof and unproven.range_count > 0
 
     def may_be_replaced(self, start: int, end: int) -> bool:
-        """Return whether a corrected radio has yet to reach an early one of these frames."""
-        early = self._arrivals.early.intersect_range(max(start, self.end_frame), end)
-        return early.range_count > 0 and not self.is_radio_ahead
+        """Return whether a corrected radio has yet to reach an early or disputed one of these."""
+        return not self.is_radio_ahead and any(
+            frames.intersect_range(max(start, self.end_frame), end).range_count
+            for frames in (self._arrivals.early, self._arrivals.disputed)
+        )
 
     def classify_span(self, start: int, end: int) -> Outcome:
         """Describe the measurements of the frames from `start` up to `end`."""
@@ -445,10 +453,12 @@ class Ingest:
             replaced = [Run(*bounds) for bounds in self._replaced.list_ranges()]
             writes += self._state_file.prepare_writes(
                 limit_runs(replaced + self._arrivals.runs),
+                self._arrivals.disputed,
                 OffsetLimit(self.clock.get_max_offset(now), now),
                 self.saved_end_frame,
                 idle_frame,
                 self._suspensions.wall_offset,
+                self._store.calibrations,
             )
         return writes + log_writes
 
@@ -544,8 +554,13 @@ class Ingest:
             return
         span = self._store.find_span(self._clock_check.get_future_frame(now), FRAME_LIMIT)
         if span and span.start not in self._arrivals.unproven:
-            # The cluster's clock was ahead when it proved them, and has been corrected.
-            self._clock_check.add_unproven_frames(span.start, span.stop, now)
+            self._arrivals.dispute_frames(span.start, span.stop)
+            self._reset_radio_position()
+
+    def _reset_radio_position(self) -> None:
+        """Frame numbers from a clock that was ahead do not show what the radio has skipped."""
+        self.newest_frame, self._skipped_end_frame = -1, 0
+        self.invalidation_count += 1
 
     def _accept_matrix(self, values: bytes) -> None:
         current, digest = self._store.current, hashlib.sha256(values).digest()

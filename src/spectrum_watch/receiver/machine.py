@@ -97,12 +97,11 @@ class Receiver(StateMachine):
         self._frame_period_ms = period_ms = configuration.band.frame_period_ms
         self._imminent_frame_count = 1 + configuration.timing.latency_budget_ms / 2 / period_ms
         self._sending_timeout_s = (period_ms + configuration.timing.latency_budget_ms) / 1000
-        self._calibration_db = configuration.receivers[receiver_id].calibration_db or 0.0
         self.ring = MeasurementRing(configuration.band, int(self._imminent_frame_count))
         self._ring_source = self.ingest.pursuit, self.ingest.invalidation_count
         self._unproven = FrameSet()
         """The frames that were last removed from `ring`."""
-        self._levels = LevelMeter(self.ring, self._calibration_db)
+        self._levels = LevelMeter(self.ring, self.ingest.calibration_db)
         self._level_period_s = get_window_size(configuration.band) * period_ms / 1000
         self._read_wall_clock = read_wall_clock
         self._clock_report_time = -math.inf
@@ -353,7 +352,6 @@ class Receiver(StateMachine):
     def _answer_tasks(self, queue: TaskQueue, now: float, *, includes_held: bool) -> None:
         """If `includes_held`, the radio has just timed out, and no frame may await it."""
         pursuit = self.ingest.pursuit or get_placeholder_pursuit()
-        pursuit.set_calibration(self._calibration_db)
         needs_lookup = queue.answer_tasks(pursuit)
         if needs_lookup and self._finish_skipped_span(queue):
             needs_lookup = queue.answer_tasks(pursuit)
@@ -394,7 +392,6 @@ class Receiver(StateMachine):
         ingest, frame, end_frame = self.ingest, task.frame, task.frame + task.frame_count
         if task.has_query and (found := ingest.find_measurement(frame, task.accepts_unproven)):
             (generation, values), payload = found, None  # Unproven, or of a replaced matrix.
-            generation.pursuit.set_calibration(self._calibration_db)
             try:
                 payload = generation.pursuit.answer_query(queue.get_query(task), values)
             except ProtocolError:
@@ -406,7 +403,7 @@ class Receiver(StateMachine):
             return
         outcome = ingest.classify_span(frame, end_frame)
         if outcome is Outcome.WAITING or (
-            outcome is Outcome.INVALID
+            outcome in (Outcome.INVALID, Outcome.UNPROVEN)
             and ingest.may_be_replaced(frame, end_frame)
             and not self._is_radio_silent(now)
         ):

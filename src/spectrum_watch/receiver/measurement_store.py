@@ -2,7 +2,7 @@
 
 import hashlib
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 
@@ -25,21 +25,26 @@ OVERFLOW_FRAME_COUNT = 4096
 
 MAX_FINGERPRINT_RANGE_COUNT = 64
 _TOO_MANY_MATRICES = (
-    f"the matrix cannot change while measurements of {len(GENERATION_FILES)} matrices, "
+    f"the matrix cannot change while measurements of {len(GENERATION_FILES)} matrices or "
+    "calibrations, "
     f"or from before {MAX_FINGERPRINT_RANGE_COUNT} changes of the matrix, await their maps"
 )
 
 
 class Generation:
-    """One matrix and the measurements that were taken with it."""
+    """One matrix and one calibration, and the measurements that were taken with them."""
 
-    def __init__(self, band: Band, files: Files, names: GenerationFiles, values: bytes) -> None:
+    def __init__(
+        self, band: Band, files: Files, names: GenerationFiles, values: bytes, calibration_db: float
+    ) -> None:
         matrix = np.frombuffer(values, "<f4").reshape(band.projection_count, -1)
         self.names = names
         self.digest = hashlib.sha256(values).digest()
         self.pursuit, self.fingerprint, self._analysis_writes = load_analysis(
             files, names.analysis, matrix, self.digest
         )
+        self.calibration_db = calibration_db
+        self.pursuit.set_calibration(calibration_db)
         self.log = MeasurementLog(files, names.log, 4 * band.projection_count, self.digest)
         self.unwritten: dict[int, bytes] = {}
         """The accepted measurements that are not in `log`, in order of arrival."""
@@ -149,7 +154,19 @@ class Generation:
 class MeasurementStore:
     """Keeps a replaced matrix for as long as any of its measurements may get a map."""
 
-    def __init__(self, band: Band, files: Files, owner: str, is_owner_verified: bool) -> None:
+    def __init__(
+        self,
+        band: Band,
+        files: Files,
+        owner: str,
+        is_owner_verified: bool,
+        calibration_db: float = 0,
+        stored_calibrations: Mapping[str, float] | None = None,
+    ) -> None:
+        """`calibration_db` applies to new measurements, and to a log that has no stored one."""
+        self._calibration_db = calibration_db
+        self.calibrations = dict(stored_calibrations or {})
+        """In dB, by the name of the log. They must be on disk before its measurements."""
         self.generations: list[Generation] = []
         """The last has the radio's current matrix."""
         self._band, self._files, self._owner = band, files, owner
@@ -164,7 +181,7 @@ class MeasurementStore:
         self.generations.sort(key=lambda item: item.find_span(0, FRAME_LIMIT).stop or FRAME_LIMIT)
         self.current = self.generations[-1] if self.generations else None
         self._supersede_replaced_frames()
-        if self.current and self.current.log.has_read_error:
+        if self.current and not self._is_writable(self.current):
             self.select_matrix(matrices[self.current.names])
 
     @property
@@ -204,12 +221,13 @@ class MeasurementStore:
         unreadable, self.unreadable = self.unreadable, set()
         others = [item for item in self.generations if item.names not in unreadable]
         self.generations = []
-        for names in sorted(unreadable):
-            self._load_generation(names)
+        matrices = {names: self._load_generation(names) for names in sorted(unreadable)}
         self.generations += others
         self._supersede_replaced_frames()
         if not self.current and self.generations and not self.unreadable:
             self.current = self.generations[-1]
+            if self.current.names in matrices and not self._is_writable(self.current):
+                self.select_matrix(matrices[self.current.names])
 
     def release_unreadable(self) -> None:
         """Delete the unreadable files. Every frame that they can hold must be closed."""
@@ -222,13 +240,13 @@ class MeasurementStore:
         if len(self.list_previous_fingerprints()) >= MAX_FINGERPRINT_RANGE_COUNT:
             raise InputError(_TOO_MANY_MATRICES)
         digest = hashlib.sha256(values).digest()
-        writable = (item for item in self.generations if not item.log.has_read_error)
+        writable = filter(self._is_writable, self.generations)
         generation = next(
             (item for item in reversed(list(writable)) if item.digest == digest), None
         )
         if generation is None:
             names = self._select_files(digest)
-            generation = Generation(self._band, self._files, names, values)
+            generation = self._create_generation(names, values)
             data = data_files.encode_matrix_header(self._owner, values) + values
             name = names.matrix
             generation.matrix_writes = [Write(name, 0, data), Write(name, len(data), b"")]
@@ -237,6 +255,8 @@ class MeasurementStore:
         self.generations.append(generation)
         self.current = generation
         self._supersede_replaced_frames()
+        if generation.calibration_db != self._calibration_db:  # Its log had older measurements.
+            self.select_matrix(values)
 
     def replace_measurement(self, frame: int, values: bytes, *, is_valid: bool) -> None:
         """Store `values` under the current matrix, in place of the frame's measurement.
@@ -360,6 +380,8 @@ class MeasurementStore:
             raise InputError(_TOO_MANY_MATRICES)
         selected = max(candidates, key=lambda names: logs[names].frame_count)
         self.unreadable.discard(selected)
+        if not logs[selected].frame_count:
+            self.calibrations.pop(selected.log, None)
         return selected
 
     def _open_unused_logs(self, digest: bytes) -> dict[GenerationFiles, MeasurementLog]:
@@ -371,6 +393,14 @@ class MeasurementStore:
             for names in GENERATION_FILES
             if names not in used
         }
+
+    def _is_writable(self, generation: Generation) -> bool:
+        is_calibrated = generation.calibration_db == self._calibration_db
+        return is_calibrated and not generation.log.has_read_error
+
+    def _create_generation(self, names: GenerationFiles, values: bytes) -> Generation:
+        calibration_db = self.calibrations.setdefault(names.log, self._calibration_db)
+        return Generation(self._band, self._files, names, values, calibration_db)
 
     def _load_generation(self, names: GenerationFiles) -> bytes:
         """Append the stored generation, if it is usable, and return its matrix."""
@@ -387,7 +417,7 @@ class MeasurementStore:
         if len(matrix.values) != 4 * band.projection_count * band.channel_count:
             self._incompatible.add(names)
             return b""
-        self.generations.append(generation := Generation(band, files, names, matrix.values))
+        self.generations.append(generation := self._create_generation(names, matrix.values))
         if generation.log.has_read_error:
             self.unreadable.add(names)
         return matrix.values

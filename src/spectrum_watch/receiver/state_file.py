@@ -11,6 +11,7 @@ import zlib
 import msgspec
 from msgspec.structs import replace
 
+from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.receiver.arrivals import RESOLUTION_S, Run
 from spectrum_watch.receiver.clock import OffsetLimit
 from spectrum_watch.receiver.data_files import FORMAT_VERSION, Files, Write, check_identity
@@ -32,6 +33,10 @@ class _State(_Identity):
     saved_end_frame: int = 0
     wall_offset: OffsetLimit | None = None
     """The wall clock's, which shows a later process of this boot whether it was suspended."""
+    disputed_span: tuple[int, int] = (0, 0)
+    """A range that holds `Arrivals.disputed`."""
+    calibrations: dict[str, float] = {}
+    """The `calibration_db` of each log's measurements, by its name."""
 
 
 def _compute_checksum(body: bytes) -> bytes:
@@ -83,6 +88,15 @@ class StateFile:
     def wall_offset(self) -> OffsetLimit | None:
         return self._stored.wall_offset if self._stored.boot_id == self._boot_id else None
 
+    @property
+    def calibrations(self) -> dict[str, float]:
+        return self._stored.calibrations
+
+    def read_disputed_frames(self) -> FrameSet:
+        frames = FrameSet()
+        frames.add_range(*self._stored.disputed_span)
+        return frames
+
     def read_runs(self) -> list[Run]:
         """The monotonic clock restarts at a boot, so the offsets of another boot are unknown."""
         if self._stored.boot_id == self._boot_id:
@@ -92,10 +106,12 @@ class StateFile:
     def prepare_writes(
         self,
         runs: list[Run],
+        disputed: FrameSet,
         limit: OffsetLimit,
         saved_end_frame: int,
         awaited_frame: int,
         wall_offset: OffsetLimit | None,
+        calibrations: dict[str, float],
     ) -> list[Write]:
         """A new `saved_end_frame` causes a write only if it passes `awaited_frame`.
 
@@ -106,6 +122,8 @@ class StateFile:
             format_version=FORMAT_VERSION,
             boot_id=self._boot_id,
             runs=tuple(runs),
+            disputed_span=(disputed.start_frame, disputed.end_frame),
+            calibrations=dict(calibrations),
             limit=self._choose_limit(limit),
         )
         is_passed = state.saved_end_frame <= awaited_frame < saved_end_frame
