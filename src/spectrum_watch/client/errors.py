@@ -29,6 +29,10 @@ class AttemptError(Exception):
         self.may_have_saved = False
         """Whether the request may have taken effect, if it is a change."""
 
+    @property
+    def is_unverified(self) -> bool:
+        return "CERTIFICATE_VERIFY_FAILED" in str(self)
+
 
 class ServerError(AttemptError):
     """A gateway is running, but answered with a 5xx status, as while its index catches up."""

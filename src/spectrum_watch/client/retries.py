@@ -61,7 +61,7 @@ class RetrySchedule:
         bodies, is_overdue = self._list_truncated_bodies(), now >= self.get_deadline()
         if bodies and (is_overdue or len(bodies) == len(self._urls)):
             raise RequestRefusedError(message, bodies[0], HTTPStatus.GONE)
-        if all("CERTIFICATE_VERIFY_FAILED" in str(error) for error in self._errors.values()):
+        if all(isinstance(e, AttemptError) and e.is_unverified for e in self._errors.values()):
             raise InputError(f"{message}; check authority_path")
         if is_overdue:
             raise GatewayUnavailableError(f"no gateway is available: {message}")

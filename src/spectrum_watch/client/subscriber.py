@@ -104,8 +104,9 @@ class Subscriber:
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
         self._retry_timeout_s = retry_timeout_s
+        self._authority_path = authority_path
         try:
-            context = ssl.create_default_context(cafile=authority_path)
+            self._context = context = ssl.create_default_context(cafile=authority_path)
         except OSError as error:
             raise InputError(f"cannot load authority_path {authority_path}: {error}") from None
         context.sslsocket_class = socket_class
@@ -270,7 +271,7 @@ class Subscriber:
             query = {} if from_frame is None else {"from_frame": from_frame}
             with self._create_client(timeout=IDLE_TIMEOUT_S) as client:
                 request = client.build_request("GET", url + path, params=query, headers=headers)
-                with closing(_send_request(client, url, request, stream=True)) as response:
+                with closing(self._send_request(client, url, request, stream=True)) as response:
                     if FROM_FRAME_HEADER not in response.headers:
                         raise _create_version_error(response, f"no header {FROM_FRAME_HEADER}")
                     self._url_index = self._urls.index(url)
@@ -336,7 +337,7 @@ class Subscriber:
             )
             started_at = time.monotonic()
             try:
-                return _send_request(self._client, url, request, stream=stream)
+                return self._send_request(self._client, url, request, stream=stream)
             except RequestRefusedError as error:
                 if not is_uncertain or error.status == httpx.codes.CONFLICT:  # A coordinator's.
                     raise
@@ -347,8 +348,21 @@ class Subscriber:
             self._url_index += 1
             retries.raise_if_final(time.monotonic(), UNCERTAIN_NOTE if is_uncertain else "")
 
+    def _send_request(
+        self, client: httpx.Client, url: str, request: httpx.Request, *, stream: bool
+    ) -> httpx.Response:
+        """A rotation adds an authority to `authority_path` while clients run."""
+        try:
+            return _send_attempt(client, url, request, stream=stream)
+        except AttemptError as error:
+            if self._authority_path is None or not error.is_unverified:
+                raise
+        with suppress(OSError):
+            self._context.load_verify_locations(self._authority_path)
+        return _send_attempt(client, url, request, stream=stream)
 
-def _send_request(
+
+def _send_attempt(
     client: httpx.Client, url: str, request: httpx.Request, *, stream: bool
 ) -> httpx.Response:
     try:
