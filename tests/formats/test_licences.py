@@ -84,6 +84,7 @@ def test_dates_and_holder_are_optional():
         (HEADER + "A,B,433050000,434790000,,", "not a frequency from 0 to 300 GHz"),
         (HEADER + ",B,1,2,,", "column 'id'.*is empty"),
         (HEADER + 'A,"B,1,2,,\nC,D,3,4,,\n', "line 2.*quotation"),
+        (HEADER + 'A,"B,1,2,,\nC,D,3,4,,\nE,Dish 12",5,6,,\n', "line 2.*unclosed quotation"),
         (HEADER + "A,B,1,2,0001-01-01T00:00+05:00,", "is not a date"),
         pytest.param(HEADER[:-1] + "," * 500, "limit of 500 columns", id="wide"),
         pytest.param(HEADER + "\n" * 2_000_000, "limit of 2000000 lines", id="long"),

@@ -77,12 +77,15 @@ def _read_rows(path: Path, parse_row: Callable[[Mapping[str, str], int], T]) -> 
     except UnicodeDecodeError:
         raise InputError(f"{path} is not UTF-8; save the file as 'CSV UTF-8'") from None
     header_line, delimiter, header = _find_header(path, lines)
+    if repeated := [name for name in COLUMNS if header.count(name) > 1]:
+        raise InputError(f"{path} has several columns for {repeated[0]}; keep one")
     if ignored := [name for name in header if name not in (*COLUMNS, "")]:
         logger.warning("%s: ignored columns %s; the known ones are %s", path, ignored, COLUMNS)
     reader = csv.reader(
         lines[header_line:], delimiter=delimiter, skipinitialspace=True, strict=True
     )
     items: list[T] = []
+    rows: list[dict[str, str]] = []
     region_spellings: dict[str, str] = {}
     try:
         for cells in reader:
@@ -91,11 +94,26 @@ def _read_rows(path: Path, parse_row: Callable[[Mapping[str, str], int], T]) -> 
             if len(cells) != len(header):  # An unquoted decimal comma shifts every later column.
                 raise InputError(f"the row has {len(cells)} cells, the header {len(header)}")
             row = dict(zip(header, cells, strict=True))
+            rows.append(row)
             items.append(parse_row(row, len(items)))
             _check_region(row.get("region", "").strip() or "default", region_spellings)
     except (csv.Error, InputError) as error:
         raise InputError(f"{path}, line {header_line + reader.line_num}: {error}") from None
+    for name in () if "id" in header else ignored:
+        if _is_shuffled_index([row[name] for row in rows]):
+            raise InputError(
+                f"{path} has no id column, and its column {name!r} numbers the rows in another "
+                "order; rename that column to id, or delete it"
+            )
     return items
+
+
+def _is_shuffled_index(texts: list[str]) -> bool:
+    matches = [re.fullmatch(r"\D*([0-9]{1,9})([.,]0+)?", text.strip()) for text in texts]
+    numbers = [int(match[1]) for match in matches if match]
+    if len(numbers) < len(texts) or numbers == sorted(numbers):
+        return False
+    return sorted(numbers) == list(range(min(numbers), min(numbers) + len(numbers)))
 
 
 def _find_header(path: Path, lines: Sequence[str]) -> tuple[int, str, list[str]]:

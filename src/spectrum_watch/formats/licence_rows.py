@@ -245,10 +245,21 @@ def _split_rows(text: str, delimiter: str, strict: bool) -> Iterator[tuple[int, 
             is_multiline = reader.line_num > line
             if strict and (delimiter in row or (is_multiline and _holds_row(row, delimiter))):
                 raise csv.Error("two ditto marks seem to enclose other cells")
+            if (
+                strict
+                and is_multiline
+                and any(_spans_rows(cell, delimiter, len(row)) for cell in row)
+            ):
+                raise csv.Error("an unclosed quotation mark seems to enclose the following rows")
             yield line, row
             line = reader.line_num + 1
     except csv.Error as error:
         raise InputError(f"line {line}: {error}; check the row's quotation marks") from None
+
+
+def _spans_rows(cell: str, delimiter: str, cell_count: int) -> bool:
+    """Return whether `cell` has a whole row's delimiters for each of its line breaks."""
+    return cell.count(delimiter) == (len(cell.splitlines()) - 1) * (cell_count - 1) > 0
 
 
 def _holds_row(row: list[str], delimiter: str) -> bool:
