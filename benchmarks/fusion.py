@@ -169,9 +169,10 @@ class Fleet:
                 item.occupancy = replace(item.occupancy, saturated=True)
         self.profile = None
         for item in solutions:
-            if not item.occupancy.saturated and (levels := item.occupancy.levels):
-                quiet_levels.learn_frame(levels)
-                item.occupancy = replace(item.occupancy, saturated=quiet_levels.is_exceeded(levels))
+            if levels := item.occupancy.levels:
+                quiet_levels.learn_frame(levels, item.occupancy.saturated)
+                if quiet_levels.is_exceeded(levels):
+                    item.occupancy = replace(item.occupancy, saturated=True)
         return solutions
 
     def _time_call(self, function: Callable[..., Any], *arguments: object) -> Any:

@@ -117,6 +117,16 @@ def create_matrix(world: World, receiver: int) -> NDArray[np.float32]:
             matrix += leakage * (np.roll(matrix, 1, axis=1) + np.roll(matrix, -1, axis=1))
         case "mirrored":
             matrix += leakage * matrix[:, ::-1]
+        case "overlapping-sub-band":
+            centres = (rows % band_count + 0.5) / band_count
+            matrix *= abs(centres - channels / channel_count) < 0.7 / band_count
+        case "leaking-sub-band":
+            matrix *= np.where(rows % band_count == channels * band_count // channel_count, 1, 0.1)
+        case "binary":
+            matrix = np.float32(matrix > 0)
+        case "hadamard":
+            chosen = generator.choice(channel_count, (row_count, 1), replace=False)
+            matrix = np.sign(matrix[0]) * (-1.0) ** np.bitwise_count(chosen & channels)
         case kind:
             matrix = generate_columns(MatrixKind(kind), generator, *shape).T
     return np.asarray(matrix / np.linalg.norm(matrix, axis=0), np.float32)

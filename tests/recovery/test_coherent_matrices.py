@@ -95,9 +95,6 @@ def test_empty_band_with_sub_band_matrices_is_not_saturated():
     assert compare_world(world, 10).saturated_count == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="coherent matrices need a scan in every state"
-)
 def test_iteration_count_fits_a_frame_period():
     """An iteration takes about 1 ms of the coordinator, and a frame period is 10 ms."""
     world = World(

@@ -223,7 +223,8 @@ def test_terminates_whatever_the_sums_contain(band, max_term):
         occupancy, _ = run_iterations(band.shape, policy, forge_sum, max_iteration_count=1000)
         assert len(occupancy.channels) <= band.shape.max_support_size
         assert np.isfinite([*occupancy.scores, occupancy.residual_level_db]).all()
-        assert abs(10 * occupancy.detection_limit_db) < LIMIT_BOUND
+        limit_db = occupancy.detection_limit_db
+        assert occupancy.saturated if limit_db is None else abs(10 * limit_db) < LIMIT_BOUND
         assert 0 <= occupancy.estimate_change_probability(5) <= 1
 
 

@@ -117,6 +117,18 @@ def test_search_ends_verified_without_any_useful_plan(monkeypatch, family, count
 
 def test_equal_columns_tie_to_the_lowest_channel():
     world = World(0, 32, wide_area_count=1, projection_count=16, channel_count=128)
+    matrices = np.array([create_matrix(world, r) for r in range(32)])
+    frames, ((channel,),) = create_frames(replace(world, wide_area_db=(30, 30)), matrices, 1)
+    matrices[:, :, channel % 64] = matrices[:, :, channel % 64 + 64] = matrices[
+        :, :, channel
+    ].copy()
+    assert Fleet(matrices).solve(frames[0]).occupancy.channels == (channel % 64,)
+
+
+def test_aliased_band_lists_nothing_and_calls_nothing_idle():
+    """Every column occurs twice, so no emitter can be assigned to one channel."""
+    world = World(0, 32, wide_area_count=1, projection_count=16, channel_count=128)
     matrices = np.array([np.tile(create_matrix(world, r)[:, :64], 2) for r in range(32)])
-    frames, occupied = create_frames(replace(world, wide_area_db=(30, 30)), matrices, 1)
-    assert Fleet(matrices).solve(frames[0]).occupancy.channels == (min(occupied[0]) % 64,)
+    frames, _ = create_frames(replace(world, wide_area_db=(30, 30)), matrices, 1)
+    result = Fleet(matrices).solve(frames[0]).occupancy
+    assert (result.channels, result.saturated, result.detection_limit_db) == ((), True, None)

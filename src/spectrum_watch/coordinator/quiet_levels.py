@@ -70,8 +70,8 @@ class QuietLevelKeeper:
                 self._reference = None
         if not self.is_loaded:
             return replace(self.classify_map(record, levels), quiet_levels=self._reference)
-        if record.status is Status.OK and levels:
-            self.levels.learn_frame(levels)
+        if levels:
+            self.levels.learn_frame(levels, is_crowded=record.status is not Status.OK)
         record, frame = self.classify_map(record, levels), self._table_frame
         is_old = frame is not None and record.frame >= frame + self._repeat_frame_count
         if not (self.levels.has_changed or is_old):

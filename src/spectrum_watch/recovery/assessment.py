@@ -8,7 +8,8 @@ A structure that the matrices share, such as sub-bands, also moves idle scores t
 such a frame counts as crowded, an *audit* repeats the test with scans that allow for any structure
 (`kernels/audit.py`). Studentized terms show emitters within a sub-band. The difference from a scan
 of noise shows a sub-band with excess power. The audit also measures the best-voted channels' terms,
-which their votes overstate. An audit is an iteration that changes only the status.
+which their votes overstate. An audit is an iteration that changes only the status. Receivers with
+sub-bands equalize them, which hides an excess from the other scans, so they always need one.
 
 Votes also overstate spurs: after a local step the next spur is weighted as if it were alone, and
 the votes' variance omits receivers with an exact fit. They understate weak emitters. If either
@@ -47,6 +48,7 @@ from spectrum_watch.recovery.query import (
     MAX_WEIGHT,
     MIN_WEIGHT,
     REPORT_SCAN,
+    REPORT_UNCORRECTED,
     REPORT_UNORDERED,
     SCAN_OF_NOISE,
     SCAN_STUDENTIZED,
@@ -147,7 +149,7 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
 
     max_variance = compute_max_variance_ratio(shape, size)
     crowding = assess_scan(scanned, index, terms, max_variance)
-    if not crowding.is_suspected:
+    if not (crowding.is_suspected or evidence.has_sub_bands):
         return crowding
     query = _create_audit_query(shape, channels, votes)
     if (audit := _find_audit(iterations, query)) is None:
@@ -260,7 +262,7 @@ def _create_audit_query(shape: Shape, channels: list[int], votes: Votes) -> Quer
     others = np.delete(np.arange(shape.channel_count), [*channels, *measured])
     probes = others[:: len(others) // _PROBE_COUNT + 1].tolist()
     candidates = [*channels, *probes][: shape.projection_count - 1]
-    states = _create_audit_states(channels, _AUDIT_SCANS)
+    states = _create_audit_states(channels, [REPORT_UNCORRECTED | item for item in _AUDIT_SCANS])
     width = find_width(shape.projection_count, _AUDIT_FRACTION)
     return Query(
         tuple(candidates), tuple(measured), states, width.threshold_code, width.rice_bits,

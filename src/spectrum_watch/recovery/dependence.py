@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from spectrum_watch.recovery.kernels.structured import Structure
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
 
 _MAX_DEPENDENCE = 4.0
@@ -16,7 +17,7 @@ _MAX_EVEN_VARIANCE = 0.5  # One direction with Gaussian weights gives 2, and a c
 
 
 def compute_dependence_code(
-    columns: NDArray[np.float32], whitening: NDArray[np.float64] | None
+    columns: NDArray[np.float32], whitening: NDArray[np.float64] | None, structure: Structure
 ) -> int:
     """Return the code of unit `columns`. Its square is linear in the dependence.
 
@@ -24,7 +25,10 @@ def compute_dependence_code(
     dependence is the larger of two ratios that are at most 1 for a Gaussian matrix: the mean square
     of those correlations, and the variance of the sum of `_BLOCK_SIZE` adjacent terms. It is
     raised if `whitening` gives idle terms uneven means, since other receivers may share those.
+    Sub-bands and partners always count as strong dependence, and sparse columns as dependence.
     """
+    if len(structure.profiles) > 1 or len(structure.partner_rules):
+        return MAX_COARSE_CODE
     channel_count, projection_count = columns.shape
     sample = np.arange(0, channel_count, -(-channel_count // _SAMPLE_COUNT))
     correlations = (columns[sample] @ columns.T) ** 2 - 1 / projection_count
@@ -34,7 +38,7 @@ def compute_dependence_code(
         blocks = columns[: block_count * _BLOCK_SIZE].reshape(block_count, _BLOCK_SIZE, -1)
         mean = float(np.mean((blocks @ blocks.mT) ** 2)) - 1 / projection_count
         dependence = max(dependence, _BLOCK_SIZE * mean)
-    if whitening is not None and _has_uneven_means(columns, whitening):
+    if structure.concentration or (whitening is not None and _has_uneven_means(columns, whitening)):
         dependence = max(dependence, _UNEVEN_DEPENDENCE)
     return round(min(dependence / _MAX_DEPENDENCE, 1) ** 0.5 * MAX_COARSE_CODE)
 

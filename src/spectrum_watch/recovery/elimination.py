@@ -48,7 +48,8 @@ def eliminate_rivals(shape: Shape, start: Progress, iteration: Iteration) -> Pro
     evidence, size = iteration.decode_evidence(shape), len(start.channels)
     if size == shape.max_support_size:
         return None
-    table, criterion = evidence.table, create_criterion(shape, evidence.contributor_count)
+    table, count = evidence.table, evidence.contributor_count
+    criterion = create_criterion(shape, count, has_sub_bands=evidence.has_sub_bands)
     pairs = list(zip(table.terms[0].tolist(), table.channels.tolist(), strict=True))
     ordered_count = len(table.prefix_terms)
     leader = _rank_channels(pairs[size:ordered_count], criterion.threshold)[:1]

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import chain
 from typing import NamedTuple
 
@@ -36,6 +37,8 @@ class Hints(NamedTuple):
     steady_share: float
     """Of the recent frames' listings, those of channels that all of them have."""
     is_coherent: bool
+    may_be_dependent: bool
+    """The matrices have dependent terms, or no result shows whether they do."""
     odds: list[float]
     scores: list[float]
     min_score: float
@@ -56,8 +59,15 @@ def create_prediction(members: Floats) -> Occupancy:
     return Occupancy(False, tuple(map(int, channels)), tuple(scores), (), math.nan)
 
 
+def _add_unconfirmed(item: Occupancy) -> Occupancy:
+    """Return `item` with all the channels that SOMP selected."""
+    channels, scores = zip(*item.unconfirmed, strict=True)
+    return replace(item, channels=item.channels + channels, scores=item.scores + scores)
+
+
 def derive_hints(shape: Shape, recent: Sequence[Occupancy]) -> Hints:
     """`recent` holds results and predictions, the newest last."""
+    recent = [_add_unconfirmed(item) if item.unconfirmed else item for item in recent]
     solved = [item for item in recent if not math.isnan(item.residual_level_db)]
     solved, recent = solved[-_WINDOW_FRAME_COUNT:], recent[-_WINDOW_FRAME_COUNT:]
     counts = Counter(chain.from_iterable([item.channels for item in recent]))
@@ -79,6 +89,7 @@ def derive_hints(shape: Shape, recent: Sequence[Occupancy]) -> Hints:
         is_static=len(recent) > 1 and counts.total() == len(counts) * len(recent),
         steady_share=sum(n for n in counts.values() if n == len(recent)) / max(counts.total(), 1),
         is_coherent=bool(solved) and solved[-1].is_coherent,
+        may_be_dependent=not solved or solved[-1].has_dependent_terms,
         odds=[counts[channel] / 2 if channel in newest else _RETURN_ODDS for channel in channels],
         scores=[scores[channel] for channel in channels],
         min_score=max(min([min(item.scores) for item in solved if item.scores], default=0.0), 0.0),

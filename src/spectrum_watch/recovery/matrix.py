@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.coherence import compute_sketches
+from spectrum_watch.recovery.partners import find_partners
 from spectrum_watch.recovery.statistics import Shape
 
 ENTRY_HASH_BYTES = 64
@@ -21,7 +22,7 @@ _MIN_EIGENVALUE_RATIO = 1e-11
 
 @dataclass(frozen=True, slots=True)
 class PreparedMatrix:
-    """A matrix for which the null law holds: unit-norm columns and uncorrelated rows."""
+    """A matrix with unit-norm columns and uncorrelated rows."""
 
     shape: Shape
     columns: NDArray[np.float32]
@@ -30,6 +31,8 @@ class PreparedMatrix:
     """The symmetric [M, M] transform to apply to each measurement, if the rows were correlated."""
     column_norms: NDArray[np.float64]
     """Each column's norm before normalisation, including the gain of the whitening."""
+    row_spread: float
+    """M tr(C²) / tr(C)² before whitening. It is about 1 + (M - 1) / N for independent entries."""
 
 
 def compute_fingerprint(matrix: NDArray[np.float32]) -> bytes:
@@ -102,14 +105,18 @@ def prepare_matrix(matrix: NDArray[np.float32]) -> PreparedMatrix:
     if eigenvalues[0] <= _MIN_EIGENVALUE_RATIO * eigenvalues[-1]:
         raise InputError("the projection matrix has linearly dependent rows")
     spread = shape.projection_count * (eigenvalues**2).sum() / eigenvalues.sum() ** 2
-    if spread <= 1 + 1.5 * shape.projection_count / shape.channel_count:
-        return PreparedMatrix(shape, columns.astype(np.float32), None, norms)
+    max_excess = 1.5 * shape.projection_count / shape.channel_count
+    plain = columns.astype(np.float32)
+    # With partners, there are fewer independent columns. Whitening by so few would amplify noise.
+    if spread <= 1 + max_excess or spread <= 1 + max_excess * find_partners(plain).redundancy:
+        return PreparedMatrix(shape, plain, None, norms, spread)
     eigenvalues, eigenvectors = np.linalg.eigh(covariance)
     # Scores ignore scale. The mean eigenvalue keeps residual levels in the measurement's unit.
     whitening = (eigenvectors * np.sqrt(eigenvalues.mean() / eigenvalues)) @ eigenvectors.T
     columns = columns @ whitening
     norms *= np.linalg.norm(columns, axis=1)
-    return PreparedMatrix(shape, _normalize_columns(columns).astype(np.float32), whitening, norms)
+    whitened = _normalize_columns(columns).astype(np.float32)
+    return PreparedMatrix(shape, whitened, whitening, norms, spread)
 
 
 def _normalize_columns(columns: NDArray[np.float64]) -> NDArray[np.float64]:

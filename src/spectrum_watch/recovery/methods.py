@@ -2,7 +2,9 @@
 
 A frame starts with the method that the preceding frames needed. The covariance method ends it only
 if the frame's own terms show more channels than SOMP can list; otherwise SOMP does. SOMP hands over
-when its terms show that. So a frame changes its method at most twice.
+when its terms show that, unless the matrices are coherent: an idle channel has the covariance
+method's null law only if its column is unrelated to the others. So a frame changes its method at
+most twice.
 """
 
 from collections.abc import Sequence
@@ -25,13 +27,12 @@ from spectrum_watch.recovery.covariance.fusion import (
     plan_scan,
 )
 from spectrum_watch.recovery.covariance.query import MAX_QUERIED_COUNT, AnyQuery, CovarianceQuery
-from spectrum_watch.recovery.dependence import detect_strong_dependence
 from spectrum_watch.recovery.iteration import Iteration, create_criterion
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.terms import list_decisive_terms
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import Policy
-from spectrum_watch.recovery.query import TRAILING_CODE_COUNT, Query
+from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.verifier import USED_ITERATION_COUNT, is_coherent, verify_frame
@@ -79,7 +80,7 @@ class FrameSearch:
                 covariance or result.saturated or result.crowding_evidence > 0
             ):
                 return result
-            is_allowed = _allows_covariance(self.shape, somp)
+            is_allowed = not is_coherent(self.shape, somp)
         elif self._needs_measurement(covariance) or not self._is_dense(somp, covariance):
             return None
         else:
@@ -143,16 +144,8 @@ def is_overfull(shape: Shape, iterations: Sequence[Iteration]) -> bool:
     return (
         len(searches) >= 2
         and len(_list_occupied_channels(shape, searches)) > shape.max_support_size
-        and _allows_covariance(shape, searches)
+        and not is_coherent(shape, searches)
     )
-
-
-def _allows_covariance(shape: Shape, iterations: Sequence[Iteration]) -> bool:
-    """An idle channel has the null law only if its column is unrelated to the others."""
-    query, total = iterations[-1].query, iterations[-1].total
-    square_sum = total.moments.item(query.layout.coarse_count - TRAILING_CODE_COUNT)
-    is_dependent = detect_strong_dependence(square_sum, total.contributors.bit_count())
-    return not (is_dependent or is_coherent(shape, iterations))
 
 
 def _list_occupied_channels(shape: Shape, iterations: Sequence[Iteration]) -> list[int]:

@@ -4,14 +4,20 @@ import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
+
 from spectrum_watch.recovery.crowding import Crowding
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.kernels.bounds import Criterion
 from spectrum_watch.recovery.kernels.results import describe_members, list_margins
-from spectrum_watch.recovery.receiver_levels import ReceiverLevels, decode_levels
+from spectrum_watch.recovery.receiver_levels import (
+    ReceiverLevels,
+    decode_levels,
+    decode_sensitivities,
+)
 from spectrum_watch.recovery.sensitivity import estimate_detection_limit
-from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.statistics import MIN_STRUCTURED_FRACTION, Shape
 
 
 class Margin(NamedTuple):
@@ -44,7 +50,8 @@ class Occupancy:
     """Those that SOMP selects before its order matters. A hint for later frames."""
     margins: tuple[Margin, ...] = ()
     detection_limit_db: float | None = None
-    """See `sensitivity.py`. It and `levels` are None in a hint that is not a verified result."""
+    """See `sensitivity.py`. It and `levels` are None in a hint that is not a verified result.
+    A result without one is `saturated`, so that it calls no channel idle."""
     levels: ReceiverLevels | None = field(default=None, compare=False)
     is_covariance: bool = False
     """The covariance method listed the channels."""
@@ -56,6 +63,10 @@ class Occupancy:
     """The input of `ProfileLearner`, if the frame had a covariance query."""
     is_coherent: bool = False
     """Whether the matrices are. A hint for later frames."""
+    has_dependent_terms: bool = False
+    """The same for `dependence.py`."""
+    unconfirmed: tuple[tuple[int, float], ...] = ()
+    """The channels that SOMP selected but the map does not list, and their scores. Also a hint."""
 
     def estimate_change_probability(self, missing_count: int) -> float:
         """Return the probability that `missing_count` more contributors change `channels`."""
@@ -74,15 +85,32 @@ def build_occupancy(
     crowding: Crowding,
     base_channels: tuple[int, ...],
     is_coherent: bool,
+    shares_correlations: bool,
 ) -> Occupancy:
-    """Return the frame whose path visits `rows` of `iteration`'s table."""
-    table = iteration.decode_evidence(shape).table
+    """Return the frame whose path visits `rows` of `iteration`'s table.
+
+    `shares_correlations` tells whether the same columns are strongly correlated at many receivers.
+    The detection limit is then unknown, unless those receivers report their worst channels.
+    """
+    evidence, query, row = iteration.decode_evidence(shape), iteration.query, rows.item(-1)
+    table = evidence.table
     details, scores, level_db = describe_members(criterion, table, rows, shape.term_variance)
+    is_full, count = len(scores) == shape.max_support_size, criterion.contributor_count
+    levels = decode_levels(query, iteration.total.levels, row)
+    sensitivities = decode_sensitivities(query, iteration.total.levels, row)
+    limit_db = estimate_detection_limit(shape, levels, scores, sensitivities)
+    unconfirmed: tuple[tuple[int, float], ...] = ()
+    if sensitivities and sensitivities.is_structured.sum() >= MIN_STRUCTURED_FRACTION * count:
+        terms = evidence.state_terms[query.find_sensitivity_state(row)]  # NaN for other channels.
+        is_confirmed = np.isin(details[0], table.channels[terms >= criterion.threshold])
+        pairs = zip(details[0, ~is_confirmed].tolist(), scores[~is_confirmed].tolist(), strict=True)
+        unconfirmed = tuple(pairs)
+        details, scores = details[:, is_confirmed], scores[is_confirmed]
+    elif shares_correlations and len(scores):
+        limit_db = None
     channels, supporter_counts = details.tolist()
-    is_full = len(channels) == shape.max_support_size
-    levels = decode_levels(iteration.query, iteration.total.levels, rows.item(-1))
     return Occupancy(
-        saturated=is_full or crowding.is_saturated,
+        saturated=is_full or crowding.is_saturated or limit_db is None,
         channels=tuple(channels),
         scores=tuple(scores.tolist()),
         supporter_counts=tuple(supporter_counts),
@@ -90,7 +118,9 @@ def build_occupancy(
         crowding_evidence=crowding.evidence,
         base_channels=base_channels,
         margins=tuple(map(Margin._make, list_margins(criterion, table, rows).tolist())),
-        detection_limit_db=estimate_detection_limit(shape, levels, scores),
+        detection_limit_db=limit_db,
         levels=levels,
         is_coherent=is_coherent,
+        has_dependent_terms=evidence.has_dependent_terms,
+        unconfirmed=unconfirmed,
     )

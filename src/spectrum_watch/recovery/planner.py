@@ -193,10 +193,11 @@ def plan_first_query(shape: Shape, recent: Sequence[Occupancy], policy: Policy) 
         states += [State((1 << size) - 1, REPORT_NON_MEMBERS) for size in sizes]
     elif hints.base_size:
         states.append(State((1 << hints.base_size) - 1, REPORT_NON_MEMBERS))
-    return _AnnotatedQuery(
+    query = _AnnotatedQuery(
         tuple(hints.channels), (), tuple(states), width.threshold_code, width.rice_bits,
         choose_sketch_count(len(hints.channels), count), hints=hints,
     )  # fmt: skip
+    return query.add_sensitivity_states() if hints.may_be_dependent else query
 
 
 def _measures_prefixes(hints: Hints) -> bool:
@@ -218,6 +219,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     """Return the query that follows `iterations`, which did not verify."""
     if audit := find_required_audit(shape, iterations):
         return audit
+    is_dependent = any(item.decode_evidence(shape).has_dependent_terms for item in iterations)
     iterations = exclude_audits(iterations)
     timely_counts = _list_timely_counts(iterations[-1])
     count = _predict_contributor_count(timely_counts, policy)
@@ -225,7 +227,8 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     if start and start.stalled_count >= _MAX_STALLED_COUNT and len(iterations) > HISTORY_LENGTH:
         table = iterations[-1].decode_evidence(shape).table
         guesses = table.channels[np.argsort(-table.peak_terms, kind="stable")]
-        return create_elimination_query(shape, start, guesses[: shape.projection_count].tolist())
+        query = create_elimination_query(shape, start, guesses[: shape.projection_count].tolist())
+        return query.add_sensitivity_states() if is_dependent else query
     number, budget = len(iterations) + 1, policy.budget
     count = start.contributors.bit_count() if start else count
     retained = omit_lossy_iteration(shape, iterations)
@@ -266,9 +269,12 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
         preview_fraction=_choose_preview(iterations[-1].query, policy),
         is_narrow=widths[width_index] not in get_widths(shape, count)[0],
     )  # fmt: skip
-    while len(query.states) > MAX_STATE_COUNT or query.layout.term_byte_count > MAX_TERM_BYTE_COUNT:
+    while True:
+        full = query.add_sensitivity_states() if is_dependent else query
+        size = full.layout.term_byte_count
+        if len(full.states) <= MAX_STATE_COUNT and size <= MAX_TERM_BYTE_COUNT:
+            return full
         query = replace(query, states=query.states[1:])
-    return query
 
 
 def _choose_preview(previous: Query, policy: Policy) -> float | None:

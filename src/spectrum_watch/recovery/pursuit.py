@@ -28,6 +28,7 @@ from spectrum_watch.recovery.kernels.proposals import (
 from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.recovery.query import MAX_SKETCH_COUNT
 from spectrum_watch.recovery.receiver_levels import encode_front_end
+from spectrum_watch.recovery.structure import analyze_structure
 
 LOCAL_STEP_COUNT = 3
 OUTPUT_HEADROOM_BYTES = 1 << 16
@@ -78,17 +79,18 @@ class LocalPursuit:
         nibbles = packed.view(np.int32).reshape(packed_shape)
         pack_columns(exact, nibbles)
         whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening
+        structure = analyze_structure(prepared)
         self.codes = code_bytes.reshape(-1, MAX_SKETCH_COUNT)
         """Each channel's sketches, and then a row with the dependence and the front end's code."""
         if codes is None:
             self.codes[:-1] = compute_sketch_codes(exact)
-            self.codes[-1] = compute_dependence_code(exact, prepared.whitening)
+            self.codes[-1] = compute_dependence_code(exact, prepared.whitening, structure)
         else:
             self.codes[:] = codes
         self._calibration_db = math.nan
         self.set_calibration(0.0)
         self.kernel_arguments: KernelArguments = (
-            exact, nibbles, whitening, self.codes, step_count,
+            exact, nibbles, whitening, structure, self.codes, step_count,
             workspace.view(np.float64), scan_workspace.view(np.int16), storage.view(np.float64),
         )  # fmt: skip
         live_model = view_model.py_func(storage.view(np.float64), channel_count, projection_count)

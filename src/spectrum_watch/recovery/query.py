@@ -15,6 +15,9 @@ An answer holds the 8-bit, 16-bit and 24-bit codes, then the scans, each in the 
     uint8     how far an exact fit in a state can lower a term: sqrt(loss) * UNIT_LOSS_CODE
     uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB, rounded to
               an odd code if the fit is exact and otherwise to an even one
+              With SENSITIVITY, a structured matrix instead describes its worst channel:
+              MIN_SENSITIVITY_CODE + 64 * the loss in half dB + 32 if it has sub-bands + the
+              largest possible term, up to 31
     uint16    the front end's code (`receiver_levels.py`)
     uint24    NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
@@ -26,9 +29,9 @@ the finest steps, and leaves no code that is out of range.
 """
 
 import struct
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.progress import Progress
@@ -54,6 +57,12 @@ SCAN_OF_NOISE = 64
 """With REPORT_SCAN: scan the residual of pseudo-random noise instead of the measurement's."""
 SCAN_STUDENTIZED = 128
 """With REPORT_SCAN: weights follow `kernels/audit.py`, and ignore the threshold."""
+# The next two concern structured matrices (`kernels/structured.py`). Release 1.0.0 ignores them.
+REPORT_SENSITIVITY = 256
+"""With REPORT_MEMBERS: return the terms that confirm the members, and the worst channel instead
+of the level. Such states come last, and repeat the members of earlier ones."""
+REPORT_UNCORRECTED = 512
+"""Return the terms and the scan of a matrix without structure."""
 
 MAX_COARSE_CODE = 255
 UNIT_LOSS_CODE = 15
@@ -65,6 +74,11 @@ CANDIDATE_SKETCH_LIMIT = 4.0
 """The largest magnitude of a candidate sketch: 4 sigma with M candidates."""
 LEVEL_OFFSET_DB = 1100
 LEVEL_CODES_PER_DB = 32
+MIN_SENSITIVITY_CODE = 0xF000
+"""As a level, it would exceed the range of float32."""
+LOSS_CODES_PER_DB = 2
+MAX_LOSS_CODE = 63
+SUB_BAND_BIT = 32
 THRESHOLD_CODES_PER_TERM = 256
 MIN_WEIGHT = 2
 MAX_WEIGHT = 255
@@ -117,6 +131,21 @@ class Query:
     """It serves only the crowding test. See `assessment.py`."""
     is_narrow: bool = field(default=False, compare=False)
     """Its scans propose too few channels for the crowding test."""
+
+    @property
+    def reports_sensitivity(self) -> bool:
+        return bool(self.states and self.states[-1].reports & REPORT_SENSITIVITY)
+
+    def add_sensitivity_states(self) -> Self:
+        """Return the query with a REPORT_SENSITIVITY state for each possible result."""
+        results = [state.members for state in self.states if state.reports & REPORT_MEMBERS]
+        added = [State(members, REPORT_MEMBERS | REPORT_SENSITIVITY) for members in results]
+        return replace(self, states=(*self.states, *added))
+
+    def find_sensitivity_state(self, state_index: int) -> int | None:
+        """Return the index of the one that repeats state `state_index`."""
+        state = State(self.states[state_index].members, REPORT_MEMBERS | REPORT_SENSITIVITY)
+        return self.states.index(state) if state in self.states else None
 
     @cached_property
     def layout(self) -> Layout:

@@ -95,8 +95,14 @@ class QuietLevels:
         excess = self._measure_excess(levels)
         return excess is not None and excess >= MAX_EXCESS_DB * LEVEL_CODES_PER_DB
 
-    def learn_frame(self, levels: ReceiverLevels) -> None:
-        """Add the next live frame whose scores show no crowding."""
+    def learn_frame(self, levels: ReceiverLevels, is_crowded: bool = False) -> None:
+        """Add the next live frame.
+
+        If it `is_crowded`, its levels are upper bounds. They count only while the fleet has no
+        quiet levels or higher ones, since otherwise a jammer's could be the first to be learned.
+        """
+        if is_crowded and (excess := self._measure_excess(levels)) is not None and excess >= 0:
+            return
         if self._skip_count:
             self._skip_count -= 1
             return
@@ -111,6 +117,9 @@ class QuietLevels:
 
     def _update_levels(self, medians: ReceiverLevels) -> None:
         ids, is_known = medians.ids, self._find_known(medians)
+        is_replaced = self._find_replaced(medians)
+        if self._is_setting_obsolete(medians):
+            self.is_fixed = False
         excess = self._measure_excess(medians) or 0
         if excess <= -_MIN_FALL_DB * LEVEL_CODES_PER_DB and not self.is_fixed:
             previous = self._codes[ids[is_known]]
@@ -120,6 +129,8 @@ class QuietLevels:
         if not is_known.all():  # A new receiver hears what raises the others.
             self._front_ends[ids] = medians.front_ends
             self._store_codes(ids[~is_known], medians.codes[~is_known] - excess)
+        if is_replaced.any():  # A fixed level follows its receivers to their new unit.
+            self._derive_level()
 
     def _measure_excess(self, levels: ReceiverLevels) -> int | None:
         """Return the median contributor's code minus its quiet level's, if that is known."""
@@ -129,7 +140,12 @@ class QuietLevels:
             if not is_known.all():
                 ids, codes = ids[is_known], codes[is_known]
             excesses = codes - self._codes.take(ids)
-        elif self.is_fixed and self.level_db is not None and len(codes):
+        elif (
+            self.is_fixed
+            and self.level_db is not None
+            and len(codes)
+            and not self._is_setting_obsolete(levels)
+        ):
             excesses = codes - round(self.level_db * LEVEL_CODES_PER_DB)
         else:
             return None
@@ -138,6 +154,16 @@ class QuietLevels:
 
     def _find_known(self, levels: ReceiverLevels) -> NDArray[np.bool_]:
         return np.asarray(self._front_ends.take(levels.ids) == levels.front_ends)
+
+    def _find_replaced(self, levels: ReceiverLevels) -> NDArray[np.bool_]:
+        """Flag the receivers whose quiet level is that of another matrix or calibration."""
+        front_ends = self._front_ends.take(levels.ids)
+        return np.asarray((front_ends != levels.front_ends) & (front_ends != _UNKNOWN))
+
+    def _is_setting_obsolete(self, levels: ReceiverLevels) -> bool:
+        """Return whether the fleet may have changed its unit since the level was fixed."""
+        is_known, is_replaced = self._find_known(levels), self._find_replaced(levels)
+        return _represents_fleet(is_replaced) and not _represents_fleet(is_known)
 
     def _list_ids(self) -> NDArray[np.intp]:
         return np.flatnonzero(self._front_ends != _UNKNOWN)
@@ -149,10 +175,11 @@ class QuietLevels:
     def _note_change(self) -> None:
         self.has_changed = True
         if not self.is_fixed:
-            codes = self._codes[self._list_ids()]
-            self.level_db = (
-                round(_find_median(codes) / LEVEL_CODES_PER_DB, 1) if len(codes) else None
-            )
+            self._derive_level()
+
+    def _derive_level(self) -> None:
+        codes = self._codes[self._list_ids()]
+        self.level_db = round(_find_median(codes) / LEVEL_CODES_PER_DB, 1) if len(codes) else None
 
 
 def _represents_fleet(is_known: NDArray[np.bool_]) -> bool:

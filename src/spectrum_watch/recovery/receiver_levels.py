@@ -14,7 +14,10 @@ from spectrum_watch.recovery.matrix import PreparedMatrix
 from spectrum_watch.recovery.query import (
     LEVEL_CODES_PER_DB,
     LEVEL_OFFSET_DB,
+    LOSS_CODES_PER_DB,
+    MIN_SENSITIVITY_CODE,
     REPORT_MEMBERS,
+    SUB_BAND_BIT,
     Layout,
     Query,
 )
@@ -37,6 +40,17 @@ class ReceiverLevels(NamedTuple):
     in dB times `LEVEL_CODES_PER_DB`. It is odd for an exact fit, whose level is only a bound."""
 
 
+class Sensitivities(NamedTuple):
+    """Each contributor's worst channel, parallel to its `ReceiverLevels`."""
+
+    is_structured: NDArray[np.bool_]
+    """Where it is not, the other fields mean nothing."""
+    has_sub_bands: NDArray[np.bool_]
+    losses_db: NDArray[np.float64]
+    """The emitter's power, over the part that its term shows."""
+    max_terms: NDArray[np.int64]
+
+
 def encode_front_end(
     matrix: PreparedMatrix, sketches: NDArray[np.uint8], calibration_db: float
 ) -> int:
@@ -51,8 +65,29 @@ def encode_front_end(
 
 def decode_levels(query: Query, data: bytes, state_index: int) -> ReceiverLevels:
     """Decode `ScoreSum.levels` for a state of `query` that reports its members."""
-    column = sum(bool(state.reports & REPORT_MEMBERS) for state in query.states[: state_index + 1])
-    return decode_level_column(data, query.layout, column)
+    return decode_level_column(data, query.layout, _find_level_column(query, state_index))
+
+
+def decode_sensitivities(query: Query, data: bytes, state_index: int) -> Sensitivities | None:
+    """Decode them from `ScoreSum.levels`, for a state that reports its members.
+
+    Return None if no contributor has reported one.
+    """
+    if (index := query.find_sensitivity_state(state_index)) is None:
+        return None
+    rows = np.frombuffer(data, "<u2").reshape(-1, 1 + query.layout.level_count)
+    codes = rows[:, _find_level_column(query, index)].astype(np.int64) - MIN_SENSITIVITY_CODE
+    if not (is_structured := codes >= 0).any():
+        return None
+    losses, rest = np.divmod(codes, 2 * SUB_BAND_BIT)
+    has_sub_bands = is_structured & (rest >= SUB_BAND_BIT)
+    return Sensitivities(
+        is_structured, has_sub_bands, losses / LOSS_CODES_PER_DB, rest % SUB_BAND_BIT
+    )
+
+
+def _find_level_column(query: Query, state_index: int) -> int:
+    return sum(bool(state.reports & REPORT_MEMBERS) for state in query.states[: state_index + 1])
 
 
 def decode_level_column(data: bytes, layout: Layout, column: int) -> ReceiverLevels:

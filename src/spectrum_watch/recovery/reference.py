@@ -3,17 +3,18 @@
 For each frame: score every channel against all receivers' least-squares residuals, add the best
 channel (the lowest index on a tie), refit, and repeat until the best score is below the threshold
 or the support has 3M/4 channels. Frames are batched and receivers are split over threads, so that
-the work is large matrix products.
+the work is large matrix products. The terms of structured matrices are those of
+`kernels/structured.py`; with enough of them, a selected channel must also pass at the end.
 """
 
 import math
 import os
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import repeat
 
 import numpy as np
-import scipy.linalg  # noqa: F401 (loads Numba's BLAS early, so that threadpool_limits finds it)
+import scipy.linalg  # It also loads Numba's BLAS early, so that threadpool_limits finds it.
 from numba import njit
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
@@ -26,15 +27,31 @@ from spectrum_watch.recovery.crowding import (
     measure_spread,
 )
 from spectrum_watch.recovery.kernel_cache import compile_cached
+from spectrum_watch.recovery.kernels.fit import copy_row, pad_length
+from spectrum_watch.recovery.kernels.structured import (
+    CHANGE_ROW,
+    EQUALIZED_ROW,
+    Structure,
+    compute_freedoms,
+    compute_term_gain,
+    confirm_member,
+    correlate_channel,
+    equalize_residual,
+    get_partner,
+)
 from spectrum_watch.recovery.matrix import prepare_matrix
+from spectrum_watch.recovery.query import MAX_COARSE_CODE
 from spectrum_watch.recovery.statistics import (
     DEPENDENT_COLUMN_ENERGY,
+    MIN_STRUCTURED_FRACTION,
     RESIDUAL_ENERGY_FLOOR,
     Shape,
     compute_threshold,
 )
+from spectrum_watch.recovery.structure import analyze_structure
 
 _FRAMES_PER_BATCH = 96
+_MIN_SINGULAR_VALUE = math.sqrt(DEPENDENT_COLUMN_ENERGY)
 _CHANNELS_PER_TILE = 256  # Keeps a tile's correlations and scores in the L2 cache.
 
 Floats = NDArray[np.float64]
@@ -59,16 +76,18 @@ class Reference:
         self.thread_count = thread_count or os.cpu_count() or 1
         self.columns = np.empty(matrices.mT.shape, np.float32)
 
-        def prepare_receiver(receiver: int) -> Floats | None:
+        def prepare_receiver(receiver: int) -> tuple[Floats | None, Structure]:
             try:
                 prepared = prepare_matrix(matrices[receiver])
             except InputError as error:
                 raise InputError(f"receiver {receiver}: {error}") from error
             self.columns[receiver] = prepared.columns
-            return prepared.whitening
+            return prepared.whitening, analyze_structure(prepared)
 
         with threadpool_limits(1), ThreadPoolExecutor(self.thread_count) as pool:
-            self._whitenings = list(pool.map(prepare_receiver, range(len(matrices))))
+            results = list(pool.map(prepare_receiver, range(len(matrices))))
+        self._whitenings = [whitening for whitening, _ in results]
+        self.structures = [structure for _, structure in results]
 
     def whiten_rows(self, receiver: int, measurements: NDArray[np.float32]) -> Floats:
         """Return `receiver`'s `measurements[F, M]` in the basis of its `columns`."""
@@ -98,7 +117,7 @@ class Reference:
             raise InputError(
                 f"measurements have shape {measurements.shape}; each frame must be {frame_shape}"
             )
-        results = []
+        results: list[ReferenceResult] = []
         with threadpool_limits(1), ThreadPoolExecutor(self.thread_count) as pool:
             for start in range(0, len(measurements), _FRAMES_PER_BATCH):
                 frames = slice(start, start + _FRAMES_PER_BATCH)
@@ -109,15 +128,45 @@ class Reference:
                 if mask is not None:
                     included &= mask[frames]
                 batch = np.where(included[..., None], batch, 0)
-                results += self._solve_batch(pool, batch, included.sum(axis=1).tolist())
+                selections = self._solve_batch(pool, batch, included)
+                results += map(self._confirm_channels, selections, batch, included)
         return results
 
+    def _confirm_channels(
+        self, result: ReferenceResult, frame: NDArray[np.float32], included: NDArray[np.bool_]
+    ) -> ReferenceResult:
+        """If the matrices are structured, keep the channels whose leave-one-out scores pass."""
+        receivers, channels = np.flatnonzero(included).tolist(), np.array(result.channels, np.int64)
+        structured_count = sum(len(self.structures[index].profiles) > 0 for index in receivers)
+        if not len(channels) or structured_count < MIN_STRUCTURED_FRACTION * len(receivers):
+            return result
+        scores = np.zeros(len(channels))
+        for index in receivers:
+            values = self.whiten_rows(index, frame[index])
+            cosines = _correlate_members(
+                self.structures[index], self.columns[index], channels, values
+            )
+            # Answers round them, and a verifier cannot ask for more digits.
+            codes = np.floor(cosines.clip(0, 1) * MAX_COARSE_CODE + 0.5)
+            scores += self.shape.projection_count * (codes / MAX_COARSE_CODE) ** 2
+        is_confirmed = scores >= compute_threshold(self.shape, len(receivers))
+        return replace(result, channels=tuple(channels[is_confirmed].tolist()))
+
     def _solve_batch(
-        self, pool: ThreadPoolExecutor, batch: NDArray[np.float32], contributor_counts: list[int]
+        self, pool: ThreadPoolExecutor, batch: NDArray[np.float32], included: NDArray[np.bool_]
     ) -> list[ReferenceResult]:
+        contributor_counts = included.sum(axis=1).tolist()
+        sub_band_counts = included[:, [len(item.profiles) > 1 for item in self.structures]].sum(
+            axis=1
+        )
         group_size = -(-len(self.columns) // self.thread_count)
         groups = [
-            _Residuals(self.columns[receivers], self._whitenings[receivers], batch[:, receivers])
+            _Residuals(
+                self.columns[receivers],
+                self._whitenings[receivers],
+                self.structures[receivers],
+                batch[:, receivers],
+            )
             for start in range(0, len(self.columns), group_size)
             for receivers in [slice(start, start + group_size)]
         ]
@@ -132,7 +181,9 @@ class Reference:
                 scores += group_scores
             continuing = []
             for frame, frame_scores in zip(running, scores, strict=True):
-                result = self._take_step(supports[frame], frame_scores, contributor_counts[frame])
+                count = contributor_counts[frame]
+                has_sub_bands = bool(2 * sub_band_counts[frame] >= count)
+                result = self._take_step(supports[frame], frame_scores, count, has_sub_bands)
                 if result is None:
                     continuing.append(frame)
                 else:
@@ -141,11 +192,11 @@ class Reference:
         return results
 
     def _take_step(
-        self, support: list[int], scores: Floats, contributor_count: int
+        self, support: list[int], scores: Floats, contributor_count: int, has_sub_bands: bool
     ) -> ReferenceResult | None:
         """Append the best channel to `support`, and return the result if the pursuit stops."""
         best = int(scores.argmax())
-        if scores[best] < compute_threshold(self.shape, contributor_count):
+        if scores[best] < compute_threshold(self.shape, contributor_count, has_sub_bands):
             sigma = math.sqrt(contributor_count * self.shape.term_variance)
             unlisted = np.delete(scores, support)
             share = estimate_unexplained_share(
@@ -176,9 +227,10 @@ class _Residuals:
         self,
         columns: NDArray[np.float32],
         whitenings: list[Floats | None],
+        structures: list[Structure],
         batch: NDArray[np.float32],
     ) -> None:
-        self._columns = columns
+        self._columns, self._structures = columns, structures
         self._residuals = np.array(batch.swapaxes(0, 1), np.float64, order="C")
         for whitening, residuals in zip(whitenings, self._residuals, strict=True):
             if whitening is not None:
@@ -192,7 +244,20 @@ class _Residuals:
         if supports.size:
             bases = self._bases[: supports.shape[1]]
             _fit_channels(self._columns, self._residuals, bases, frames, supports[:, -1].copy())
-        scores: Floats = _sum_terms(self._columns, self._residuals, self._floors, frames)
+        fraction = supports.shape[1] / self._columns.shape[1]
+        gains = [
+            0.0 if len(item.profiles) else compute_term_gain.py_func(item.orthogonality, fraction)
+            for item in self._structures
+        ]
+        scores: Floats = _sum_terms(
+            self._columns, self._residuals, self._floors, np.array(gains), frames
+        )
+        for receiver, structure in enumerate(self._structures):
+            if len(structure.profiles):
+                _add_structured_terms(
+                    structure, self._columns[receiver], self._residuals[receiver, frames],
+                    self._floors[receiver, frames], supports, scores,
+                )  # fmt: skip
         return scores
 
 
@@ -221,28 +286,97 @@ def _fit_channels(
 
 @compile_cached(nogil=True)
 def _sum_terms(
-    columns: NDArray[np.float32], residuals: Floats, floors: Floats, frames: Indices
+    columns: NDArray[np.float32], residuals: Floats, floors: Floats, gains: Floats, frames: Indices
 ) -> Floats:
-    """Return the sum over receivers of M * <column, residual>^2 / |residual|^2."""
+    """Return the sum over receivers of gain * M * <column, residual>^2 / |residual|^2."""
     receiver_count, channel_count, projection_count = columns.shape
     scaled = np.empty((receiver_count, len(frames), projection_count), np.float32)
     for receiver in range(receiver_count):
         for index, frame in enumerate(frames):
             residual = residuals[receiver, frame]
             energy = _dot(residual, residual)
-            scale = math.sqrt(projection_count / energy) if energy > floors[receiver, frame] else 0
+            gain = gains[receiver] * projection_count
+            scale = math.sqrt(gain / energy) if energy > floors[receiver, frame] else 0
             for row in range(projection_count):
                 scaled[receiver, index, row] = residual[row] * scale
     scores = np.zeros((len(frames), channel_count))
     for start in range(0, channel_count, _CHANNELS_PER_TILE):
         tile = slice(start, start + _CHANNELS_PER_TILE)
         for receiver in range(receiver_count):
+            if not gains[receiver]:
+                continue
             correlations = np.dot(scaled[receiver], columns[receiver, tile].T)
             for index in range(len(frames)):
                 tile_scores = scores[index, tile]
                 for channel in range(len(tile_scores)):
                     tile_scores[channel] += correlations[index, channel] ** 2
     return scores
+
+
+@compile_cached(nogil=True)
+def _add_structured_terms(
+    structure: Structure,
+    columns: NDArray[np.float32],
+    residuals: Floats,
+    floors: Floats,
+    supports: Indices,
+    scores: Floats,
+) -> None:
+    """Add one receiver's terms to `scores`. The other arrays after `columns` have the same rows."""
+    channel_count, size = columns.shape
+    for index, support in enumerate(supports):
+        equalize_residual(structure, columns, support, residuals[index], floors[index])
+        cosines = columns @ structure.scratch[EQUALIZED_ROW, :size].astype(np.float32)
+        for member in support:
+            for rule in range(len(structure.partner_rules)):
+                partner = get_partner(structure, rule, member, channel_count)
+                cosines[partner] = correlate_channel(structure, columns, partner, support)
+        for member in support:
+            cosines[member] = 0
+        for channel in range(channel_count):
+            scores[index, channel] += size * cosines[channel] ** 2
+
+
+def _correlate_members(
+    structure: Structure, columns: NDArray[np.float32], channels: Indices, values: Floats
+) -> Floats:
+    """Return the magnitudes of one receiver's leave-one-out cosines for the fitted `channels`."""
+    vectors, floor = columns[channels].astype(np.float64), RESIDUAL_ENERGY_FLOOR * values @ values
+    inverse = np.linalg.pinv(vectors, rcond=_MIN_SINGULAR_VALUE).T
+    residual = values - (inverse @ values) @ vectors
+    # A column that the others span adds nothing when it is left out.
+    is_independent = np.vecdot(inverse, vectors) > 1 - 1e-6
+    weights = is_independent * (inverse @ values) / np.vecdot(inverse, inverse)
+    changes = np.ascontiguousarray(weights[:, None] * inverse)
+    if len(structure.profiles):
+        basis, structure.basis[:] = scipy.linalg.orth(vectors.T, _MIN_SINGULAR_VALUE).T, 0
+        structure.basis[: len(basis), : len(values)] = basis
+        return np.asarray(
+            _correlate_structured_members(structure, columns, channels, residual, changes, floor)
+        )
+    gain = compute_term_gain.py_func(structure.orthogonality, (len(channels) - 1) / len(columns))
+    omitted = residual + changes
+    energies = np.vecdot(omitted, omitted)
+    energies[energies <= floor] = np.inf
+    return np.asarray(np.abs(np.vecdot(omitted, vectors)) * np.sqrt(gain / energies))
+
+
+@compile_cached(nogil=True)
+def _correlate_structured_members(
+    structure: Structure,
+    columns: NDArray[np.float32],
+    channels: Indices,
+    residual: Floats,
+    changes: Floats,
+    floor: float,
+) -> Floats:
+    cosines, padded = np.empty(len(channels)), np.empty(pad_length(len(residual)))
+    copy_row(padded, residual)
+    compute_freedoms(structure, len(channels))
+    for index, channel in enumerate(channels):
+        copy_row(structure.scratch[CHANGE_ROW], changes[index])
+        cosines[index] = confirm_member(structure, columns, channel, channels, padded, floor)
+    return cosines
 
 
 @njit(fastmath={"reassoc", "contract"})

@@ -5,7 +5,11 @@ channels fitted, D = M - k dimensions are left. At a receiver with residual leve
 multiplies the power in one of them by g = 1 + (P / N) (D / M), so that its term is
 D g b / (g b + 1 - b), where b is Beta(1/2, (D - 1) / 2). The limit is the P at which the lower 10%
 quantile of the terms' sum reaches the threshold. The residual includes every unlisted emitter, so
-the limit rises with masking. See journal/decisions/fusion/detection-limit.md.
+the limit rises with masking. A structured matrix reports D and D / M for its worst channel.
+
+A radio without an antenna has the lowest level of all, since it receives no masking traffic. So a
+level far under the fleet's counts as a receiver that hears nothing, and no level counts as lower
+than a sixth of the others do. See journal/decisions/fusion/detection-limit.md.
 """
 
 import math
@@ -14,45 +18,85 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from spectrum_watch.recovery.kernels.algebra import Floats, compile_entry_point
+from spectrum_watch.recovery.kernels.algebra import Floats, Integers, compile_entry_point
 from spectrum_watch.recovery.query import LEVEL_CODES_PER_DB
-from spectrum_watch.recovery.receiver_levels import ReceiverLevels
+from spectrum_watch.recovery.receiver_levels import ReceiverLevels, Sensitivities
 from spectrum_watch.recovery.statistics import Shape, compute_threshold
 
 _DETECTION_SIGMA = 1.2816  # The normal law's 90% quantile.
 _QUANTILE_COUNT = 16
-"""The levels that stand for all. They omit the lowest 3%, which a deaf radio would be among."""
+"""The levels that stand for all, if no matrix is structured."""
+_DEAF_MARGINS_DB = 3, 12
+"""The least and the most by which a level is under the median when it counts as deaf."""
+_DEAF_MARGIN_FACTOR = 4
+"""Between those, the margin over the upper quartile's distance: 2.7 standard deviations."""
 _MAX_SNR_DB = 64
 """The table of moments has one row per dB within this magnitude."""
 _BISECTION_COUNT = 17  # To 0.03 dB, over any range of levels.
 
 
-def estimate_detection_limit(shape: Shape, levels: ReceiverLevels, scores: Floats) -> float:
-    """Return the limit in the unit of `levels`, for a map whose channels have `scores`."""
+def estimate_detection_limit(
+    shape: Shape, levels: ReceiverLevels, scores: Floats, sensitivities: Sensitivities | None = None
+) -> float | None:
+    """Return the limit in the unit of `levels`, for a map whose fitted channels have `scores`.
+
+    Return None if no power is enough.
+    """
     count, dimension = len(levels.codes), shape.projection_count - len(scores)
     required_score = compute_threshold(shape, count)
     if len(scores) == shape.max_support_size:  # The emitter must displace a listed channel.
         weakest_score = count + scores.min() * math.sqrt(count * shape.term_variance)
         required_score = max(required_score, weakest_score)
-    codes, moments = np.sort(levels.codes), _tabulate_moments(dimension)
-    power_db: float = _find_power(codes, moments, dimension, required_score)
-    return power_db + 10 * math.log10(shape.projection_count / dimension)
+    loss_db = 10 * math.log10(shape.projection_count / dimension)
+    return _solve_limit(levels.codes, required_score, dimension, loss_db, sensitivities)
 
 
-def estimate_whitened_detection_limit(shape: Shape, levels: ReceiverLevels) -> float:
+def estimate_whitened_detection_limit(shape: Shape, levels: ReceiverLevels) -> float | None:
     """Return the limit of a covariance map. Its `levels` allow for the suppressed dimensions."""
-    dimension, required_score = (
-        shape.projection_count // 2,
-        compute_threshold(shape, len(levels.codes)),
-    )
-    return float(
-        _find_power(np.sort(levels.codes), _tabulate_moments(dimension), dimension, required_score)
-    )
+    required_score = compute_threshold(shape, len(levels.codes))
+    return _solve_limit(levels.codes, required_score, shape.projection_count // 2, 0.0, None)
+
+
+def _solve_limit(
+    codes: NDArray[np.int32],
+    required_score: float,
+    dimension: int,
+    loss_db: float,
+    sensitivities: Sensitivities | None,
+) -> float | None:
+    """`dimension` and `loss_db` hold for the receivers whose matrices are not structured."""
+    order = np.argsort(codes)
+    ascending = codes[order]
+    median, upper = ascending.item(len(codes) // 2), ascending.item(3 * len(codes) // 4)
+    min_margin, max_margin = (margin_db * LEVEL_CODES_PER_DB for margin_db in _DEAF_MARGINS_DB)
+    margin = min(max(_DEAF_MARGIN_FACTOR * (upper - median), min_margin), max_margin)
+    deaf_count = int(ascending.searchsorted(median - margin))
+    hearing = order[deaf_count:]
+    min_code = codes.item(hearing[len(hearing) // 6]) & -2
+    if sensitivities is None:
+        sample = hearing[
+            (2 * np.arange(_QUANTILE_COUNT) + 1) * len(hearing) // (2 * _QUANTILE_COUNT)
+        ]
+        losses_db, dimensions = np.full(len(sample), loss_db), np.full(len(sample), dimension)
+    else:
+        sample, is_structured = hearing, sensitivities.is_structured[hearing]
+        losses_db = np.where(is_structured, sensitivities.losses_db[hearing], loss_db)
+        dimensions = np.where(is_structured, sensitivities.max_terms[hearing], dimension)
+    distinct = sorted(set(dimensions.tolist()))
+    chosen = codes[sample].astype(np.int64)  # The level of an exact fit is no radio's noise.
+    limit_db: float = _find_power(
+        np.where(chosen & 1, chosen, np.maximum(chosen, min_code)), losses_db, dimensions,
+        np.array(list(map(_tabulate_moments, distinct))), np.searchsorted(distinct, dimensions),
+        len(hearing) / len(sample), deaf_count, required_score,
+    )  # fmt: skip
+    return limit_db if limit_db < math.inf else None
 
 
 @lru_cache(maxsize=256)
 def _tabulate_moments(dimension: int) -> Floats:
     """Return a term's mean and variance by SNR, integrating over the angle with b = sin²."""
+    if dimension < 2:  # The term is the same with any emitter.
+        return np.tile([float(dimension), 0.0], (2 * _MAX_SNR_DB + 2, 1))
     angles = np.geomspace(1e-6, math.pi / 2, 160)
     weights = angles * np.cos(angles) ** (dimension - 2)
     weights /= weights.sum()
@@ -65,28 +109,35 @@ def _tabulate_moments(dimension: int) -> Floats:
 
 @compile_entry_point
 def _find_power(
-    codes: NDArray[np.int32], moments: Floats, dimension: int, required_score: float
+    codes: Integers,
+    losses_db: Floats,
+    dimensions: Integers,
+    tables: Floats,
+    table_indices: Integers,
+    weight: float,
+    deaf_count: int,
+    required_score: float,
 ) -> float:
-    """Return P D / M in dB, for ascending level `codes`."""
+    """Return P in dB, or infinity. Each of `codes`, the highest last, has `weight` receivers."""
     low_db = codes[0] / LEVEL_CODES_PER_DB - _MAX_SNR_DB
-    high_db = codes[-1] / LEVEL_CODES_PER_DB + _MAX_SNR_DB
-    weight = len(codes) / _QUANTILE_COUNT
+    high_db, limit_db = codes[-1] / LEVEL_CODES_PER_DB + _MAX_SNR_DB, math.inf
     for _ in range(_BISECTION_COUNT):
         power_db, mean, variance = (low_db + high_db) / 2, 0.0, 0.0
-        for index in range(_QUANTILE_COUNT):
-            code = codes[int((index + 0.5) * weight)]
-            snr_db = min(max(power_db - code / LEVEL_CODES_PER_DB, -_MAX_SNR_DB), _MAX_SNR_DB)
-            if code & 1:  # After an exact fit, the term is D above the floor and otherwise 0.
+        for index in range(len(codes)):
+            snr_db = power_db - losses_db[index] - codes[index] / LEVEL_CODES_PER_DB
+            snr_db, dimension = min(max(snr_db, -_MAX_SNR_DB), _MAX_SNR_DB), dimensions[index]
+            if codes[index] & 1:  # After an exact fit, the term is D above the floor, and else 0.
                 probability = math.erfc(math.sqrt(dimension / 2 * 10 ** (-snr_db / 10)))
                 mean += dimension * probability
                 variance += dimension**2 * probability * (1 - probability)
                 continue
-            row = int(snr_db + _MAX_SNR_DB)
+            row, moments = int(snr_db + _MAX_SNR_DB), tables[table_indices[index]]
             fraction = snr_db + _MAX_SNR_DB - row
             mean += moments[row, 0] + fraction * (moments[row + 1, 0] - moments[row, 0])
             variance += moments[row, 1] + fraction * (moments[row + 1, 1] - moments[row, 1])
-        if weight * mean - _DETECTION_SIGMA * math.sqrt(weight * variance) < required_score:
+        deviation = math.sqrt(max(weight * variance, 0.0) + 2 * deaf_count)
+        if weight * mean + deaf_count - _DETECTION_SIGMA * deviation < required_score:
             low_db = power_db
         else:
-            high_db = power_db
-    return float(high_db)
+            high_db = limit_db = power_db
+    return limit_db

@@ -14,6 +14,10 @@ from spectrum_watch.errors import InputError
 FALSE_ALARM_RATE = 1e-9
 """Probability that any idle channel passes the threshold in one SOMP step."""
 
+SUB_BAND_SELECTION_RATE = 1e-3
+"""The same for selecting a channel if most matrices have sub-bands. A sub-band has few rows, so its
+emitters mask one another until they are fitted. FALSE_ALARM_RATE then applies to confirming it."""
+
 RESIDUAL_ENERGY_FLOOR = 1e-10
 """A residual with at most this share of its measurement's energy contributes zero terms."""
 
@@ -22,6 +26,10 @@ DEPENDENT_COLUMN_ENERGY = 1e-12
 
 MAX_SINGLE_RECEIVER_PROBABILITY = 0.05
 """The lowest round limit that accepts 32 receivers at M = 64, for any N from 256."""
+
+MIN_STRUCTURED_FRACTION = 1 / 8
+"""If this many contributors have structured matrices, a selected channel is listed only if the
+score that confirms it also passes the threshold (`kernels/structured.py`)."""
 
 MIN_PROJECTION_COUNT = 8
 MAX_PROJECTION_COUNT = 256
@@ -58,12 +66,16 @@ class Shape:
 
 
 @lru_cache(maxsize=8192)
-def compute_threshold(shape: Shape, contributor_count: int) -> float:
-    """Return the score that a channel must reach when `contributor_count` terms are summed."""
+def compute_threshold(shape: Shape, contributor_count: int, has_sub_bands: bool = False) -> float:
+    """Return the score that a channel must reach when `contributor_count` terms are summed.
+
+    With `has_sub_bands`, return the lower score that selects a channel, but does not list it.
+    """
     from scipy.special import gammainccinv  # Slow to import, and a receiver never needs it.
 
     variance = shape.term_variance
-    tail_probability = FALSE_ALARM_RATE / shape.channel_count
+    rate = SUB_BAND_SELECTION_RATE if has_sub_bands else FALSE_ALARM_RATE
+    tail_probability = rate / shape.channel_count
     return variance * float(gammainccinv(contributor_count / variance, tail_probability))
 
 

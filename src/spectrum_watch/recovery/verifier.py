@@ -38,16 +38,20 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
         return None
     evidence = searches[-1].decode_evidence(shape)
     progress, rows = follow_path(shape, searches, evidence.contributor_count)
-    if not len(rows):
+    if not len(rows) or _lacks_sensitivity(shape, searches[-1]):
         return None
     crowding = assess_state(shape, iterations, int(rows[-1]))
     if isinstance(crowding, Query):
         return None
     criterion = create_criterion(shape, evidence.contributor_count)
     base_channels = progress.base_channels or ()
-    return build_occupancy(
-        shape, criterion, searches[-1], rows, crowding, base_channels, is_coherent(shape, searches)
+    shares_correlations = evidence.has_dependent_terms and any(
+        item.decode_evidence(shape).has_common_structure for item in searches
     )
+    return build_occupancy(
+        shape, criterion, searches[-1], rows, crowding, base_channels, is_coherent(shape, searches),
+        shares_correlations,
+    )  # fmt: skip
 
 
 def find_required_audit(shape: Shape, iterations: Sequence[Iteration]) -> Query | None:
@@ -55,8 +59,16 @@ def find_required_audit(shape: Shape, iterations: Sequence[Iteration]) -> Query 
     searches = exclude_audits(iterations)
     evidence = searches[-1].decode_evidence(shape)
     _, rows = follow_path(shape, searches, evidence.contributor_count)
-    outcome = assess_state(shape, iterations, int(rows[-1])) if len(rows) else None
+    if not len(rows) or _lacks_sensitivity(shape, searches[-1]):
+        return None
+    outcome = assess_state(shape, iterations, int(rows[-1]))
     return outcome if isinstance(outcome, Query) else None
+
+
+def _lacks_sensitivity(shape: Shape, iteration: Iteration) -> bool:
+    """Return whether the matrices may be structured, although the query assumed that none is."""
+    is_dependent = iteration.decode_evidence(shape).has_dependent_terms
+    return is_dependent and not iteration.query.reports_sensitivity
 
 
 def follow_path(
@@ -107,7 +119,8 @@ def derive_criterion(
     """Return the criterion for `contributor_count`, with the premises that `iterations` support."""
     loss = max([item.decode_evidence(shape).exact_fit_loss for item in iterations])
     forbids_bounds = is_coherent(shape, iterations) or loss > _MAX_MEAN_LOSS * contributor_count
-    return create_criterion(shape, contributor_count, forbids_bounds, loss)
+    has_sub_bands = iterations[-1].decode_evidence(shape).has_sub_bands
+    return create_criterion(shape, contributor_count, forbids_bounds, loss, has_sub_bands)
 
 
 def is_coherent(shape: Shape, iterations: Sequence[Iteration]) -> bool:

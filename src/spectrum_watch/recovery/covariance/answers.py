@@ -122,6 +122,7 @@ def write_covariance_answer(
     columns: Columns,
     packed: Nibbles,
     row_whitening: Floats,
+    orthogonality: float,
     sketches: Bytes,
     step_count: int,
     storage: Floats,
@@ -165,12 +166,12 @@ def write_covariance_answer(
     _prefetch_columns(channels, columns)
     identity = _Whitening(model.precision[:0], rows[_VECTOR_COUNT:], rows[1], rows[2:4])
     _select_steps(identity, measurement, columns, terms, size)
-    count = _append_members(model, terms, size) if has_scan else size
+    count = _append_members(model, terms, size) if has_scan or orthogonality else size
     whitening = _Whitening(model.precision, rows[_VECTOR_COUNT:], rows[1], rows[2:4])
     _apply_precision(whitening, 0, measurement, whitening.residual)
     initial_power = multiply_rows(whitening.residual, whitening.residual) / model.scalars[TRACE]
     depth, trace = _apply_steps(whitening, model, columns, terms, count)
-    energy = _measure_channels(whitening, depth, columns, terms, count)
+    energy, gain = _measure_channels(whitening, depth, columns, terms, count, orthogonality)
     for index in range(size):
         output[index] = encode_term(math.sqrt(terms.shares[index]), MAX_COARSE_CODE)
     # Steps for confirmed channels also fit the other emitters, so what they leave understates the
@@ -182,7 +183,7 @@ def write_covariance_answer(
     output[size - 2], output[size - 1] = sketches[-1, 1], sketches[-1, 2]
     if not has_scan:
         return int(size)
-    _scan_residual(whitening, depth, columns, packed, step_count, scan_workspace)
+    _scan_residual(whitening, depth, columns, packed, step_count, gain, scan_workspace)
     for channel in channels:
         scan_workspace[channel] = 0
     for index in range(len(channels), count):  # The model hides these from the scan.
@@ -324,24 +325,40 @@ def _apply_steps(
 
 @compile_leaf
 def _measure_channels(
-    whitening: _Whitening, depth: int, columns: Columns, terms: _Terms, count: int
-) -> float:
-    """Set the first `count` of `terms.shares`, and return the residual's energy."""
+    whitening: _Whitening,
+    depth: int,
+    columns: Columns,
+    terms: _Terms,
+    count: int,
+    orthogonality: float,
+) -> tuple[float, float]:
+    """Set the first `count` of `terms.shares`. Return the residual's energy and the terms' gain.
+
+    Orthogonal rows fix the sum of all channels' terms for the residual. What the modelled channels
+    lack of their mean then raises the others', and the gain cancels that.
+    """
     keep_loops_compact()
     residual, second = whitening.residual, whitening.scratch[0]
     _apply_precision(whitening, depth, residual, second)
-    energy = multiply_rows(residual, residual)
+    energy, deficit, free_count = multiply_rows(residual, residual), 0.0, len(columns)
     for index, channel in enumerate(terms.channels[:count]):
         product, total = multiply_rows(residual, columns[channel]), energy
         power = terms.powers[index]
         if power:
+            deficit, free_count = (
+                deficit + 1 - columns.shape[1] * product**2 / energy,
+                free_count - 1,
+            )
             # Without the channel in C, the residual gains `weight` times the channel's b.
             product /= 1 - power * terms.gains[index]
             weight, overlap = power * product, multiply_rows(second, columns[channel])
             total += weight * (2 * overlap + weight * terms.energies[index])
-        share = product * product / total if total > 0 else 0.0
+        terms.shares[index] = product * product / total if total > 0 else 0.0
+    gain = 1 / (1 + orthogonality * deficit / max(free_count, 1)) if deficit > 0 else 1.0
+    for index in range(count):
+        share = gain * terms.shares[index]
         terms.shares[index] = share if share < MAX_TERM_FRACTION else MAX_TERM_FRACTION
-    return float(energy)
+    return float(energy), gain
 
 
 @compile_leaf
@@ -351,6 +368,7 @@ def _scan_residual(
     columns: Columns,
     packed: Nibbles,
     step_count: int,
+    gain: float,
     workspace: Shorts,
 ) -> None:
     """Like `proposals.pursue_residual`, with this module's local steps."""
@@ -364,7 +382,7 @@ def _scan_residual(
             for channel in range(0 if step else channel_count):
                 workspace[channel] = 0
             break
-        unit = UNIT_MAGNITUDE * math.sqrt(projection_count / energy)
+        unit = UNIT_MAGNITUDE * math.sqrt(gain * projection_count / energy)
         best, peak = correlate_residual(whitening.residual, unit, packed, min_kept, workspace)
         share = multiply_rows(residual, columns[best]) ** 2 / energy
         if step == step_count - 1 or share < min_share:

@@ -41,6 +41,8 @@ _MIN_SCAN_FRACTION, _MAX_SCAN_FRACTION = 1 / 22, 1 / 8
 _PROPOSALS_PER_CHANNEL = 6
 _REQUIRED_VOTE_FRACTION = 0.75
 """Of the threshold, in sigma. A channel with a lower vote causes no second query."""
+_MASKING_VOTE_FACTOR = 2.0
+"""Of the threshold, in sigma."""
 _MIN_CANDIDATE_SIGMA = 3.2
 _MAX_CANDIDATE_COUNT = 256
 _COUNT_MARGIN_SIGMA = 3.0
@@ -138,7 +140,9 @@ def may_be_dense(scanned: CovarianceIteration) -> bool:
     candidates = np.flatnonzero(scanned.vote_deviations >= _MIN_CANDIDATE_SIGMA)
     count = _count_occupied_channels(scanned, scanned) + len(candidates)
     is_full = count >= scanned.shape.max_support_size
-    return is_full or _is_rest_crowded(scanned, scanned.query.channels)
+    # Until it is queried, a strong new channel gets no local step, and masks all the others.
+    is_masked = scanned.vote_deviations.max() >= _MASKING_VOTE_FACTOR * scanned.threshold_sigma
+    return is_full or is_masked or _is_rest_crowded(scanned, scanned.query.channels)
 
 
 def _count_occupied_channels(scanned: CovarianceIteration, last: CovarianceIteration) -> float:
@@ -201,6 +205,7 @@ def build_covariance_map(scanned: CovarianceIteration, last: CovarianceIteration
     levels = decode_level_column(last.total.levels, last.query.layout, 1)
     level_code = moments.item(2 * coarse_count) / count
     occupied_count = max(_count_occupied_channels(scanned, last), shape.max_support_size)
+    limit_db = estimate_whitened_detection_limit(shape, levels)
     return Occupancy(
         saturated=True,
         channels=tuple(last.query.channels[rows].tolist()),
@@ -208,8 +213,8 @@ def build_covariance_map(scanned: CovarianceIteration, last: CovarianceIteration
         supporter_counts=tuple(supporter_counts.astype(np.int64).tolist()),
         residual_level_db=level_code / LEVEL_CODES_PER_DB - LEVEL_OFFSET_DB,
         crowding_evidence=OVERFULL.evidence,
-        detection_limit_db=estimate_whitened_detection_limit(shape, levels),
+        detection_limit_db=limit_db,
         levels=levels,
         is_covariance=True,
-        is_unresolved=len(rows) < MIN_RESOLVED_SHARE * occupied_count,
+        is_unresolved=limit_db is None or len(rows) < MIN_RESOLVED_SHARE * occupied_count,
     )

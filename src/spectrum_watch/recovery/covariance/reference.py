@@ -72,7 +72,8 @@ def score_frames(
                 values = reference.whiten_rows(receiver, frames[rows, receiver])
                 columns, powers = reference.columns[receiver], np.zeros(sums.shape[2])
                 powers[profile] = estimate_powers(columns[profile].astype(np.float64), samples)
-                terms = compute_terms(columns, profile, powers[profile], values)
+                orthogonality = reference.structures[receiver].orthogonality
+                terms = compute_terms(columns, profile, powers[profile], values, orthogonality)
                 is_selected = np.convolve(powers, _NEIGHBOUR_WEIGHTS, "same") > MIN_MEAN_POWER
                 sums[0, rows] += terms
                 sums[1, rows] += np.minimum(terms, MAX_BLOCK_TERM) * is_selected
@@ -90,7 +91,9 @@ def score_frames(
     return CovarianceScores(scores, block_scores, sums[:, -1] / counts[:, 0], counts[:, 0])
 
 
-def compute_terms(columns: Columns, profile: Integers, powers: Floats, values: Floats) -> Floats:
+def compute_terms(
+    columns: Columns, profile: Integers, powers: Floats, values: Floats, orthogonality: float = 0.0
+) -> Floats:
     """Return, for each row of one receiver's `values`, every channel's term and then the level."""
     vectors, size = columns[profile].astype(np.float64), values.shape[1]
     frame_powers = powers + MAX_POWER * (_select_steps(vectors, values) & (powers < MAX_STEP_POWER))
@@ -98,11 +101,15 @@ def compute_terms(columns: Columns, profile: Integers, powers: Floats, values: F
     residuals = (precisions @ values[..., None])[..., 0]
     energies = np.vecdot(residuals, residuals)[:, None]
     shares = ((residuals / np.sqrt(energies)).astype(np.float32) @ columns.T).astype(float) ** 2
+    is_modelled = frame_powers > 0
+    deficits = np.sum(1 - size * shares[:, profile], axis=1, where=is_modelled).clip(0)
+    idle_means = 1 + orthogonality * deficits / (len(columns) - is_modelled.sum(axis=1)).clip(1)
     # Each row of `omitted` is the residual with one channel of the profile left out of the model.
     whitened = vectors @ precisions
     products = residuals @ vectors.T / (1 - frame_powers * np.vecdot(whitened, vectors))
     omitted = residuals[:, None] + (frame_powers * products)[..., None] * whitened
     shares[:, profile] = products**2 / np.vecdot(omitted, omitted)
+    shares /= idle_means[:, None]
     levels = size * energies / np.trace(precisions, axis1=1, axis2=2)[:, None] ** 2
     return np.hstack([size * np.minimum(shares, MAX_TERM_FRACTION), 10 * np.log10(levels)])
 

@@ -23,7 +23,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     invert_norm,
 )
 from spectrum_watch.recovery.kernels.audit import replace_with_noise, write_studentized_scan
-from spectrum_watch.recovery.kernels.codes import encode_term, write_level
+from spectrum_watch.recovery.kernels.codes import encode_term, write_level, write_precise_term
 from spectrum_watch.recovery.kernels.fit import (
     Fit,
     add_scaled_row,
@@ -45,11 +45,22 @@ from spectrum_watch.recovery.kernels.proposals import (
     write_proposals,
 )
 from spectrum_watch.recovery.kernels.simd import keep_loops_compact, prefetch_element
+from spectrum_watch.recovery.kernels.structured import (
+    Structure,
+    compute_term_gain,
+    correlate_channel,
+)
+from spectrum_watch.recovery.kernels.structured_answers import (
+    equalize_state,
+    scan_residual,
+    write_member_terms,
+    write_other_terms,
+    write_worst_channel,
+)
 from spectrum_watch.recovery.query import (
     CANDIDATE_SKETCH_LIMIT,
     HEADER_FIELD_COUNT,
     MAX_COARSE_CODE,
-    MAX_PRECISE_CODE,
     MAX_RICE_BITS,
     MAX_SCAN_COUNT,
     MAX_SKETCH_COUNT,
@@ -60,6 +71,8 @@ from spectrum_watch.recovery.query import (
     REPORT_MEMBERS,
     REPORT_NON_MEMBERS,
     REPORT_SCAN,
+    REPORT_SENSITIVITY,
+    REPORT_UNCORRECTED,
     REPORT_UNORDERED,
     SCAN_OF_NOISE,
     SCAN_STUDENTIZED,
@@ -70,7 +83,7 @@ from spectrum_watch.recovery.query import (
 )
 from spectrum_watch.recovery.statistics import RESIDUAL_ENERGY_FLOOR
 
-KernelArguments = tuple[Columns, Nibbles, Floats, Bytes, int, Floats, Shorts, Floats]
+KernelArguments = tuple[Columns, Nibbles, Floats, Structure, Bytes, int, Floats, Shorts, Floats]
 """The arguments of `write_answer` that belong to the receiver."""
 
 _LINE_FLOAT_COUNT = 16
@@ -92,15 +105,16 @@ def compute_workspace_size(projection_count: int) -> int:
 @register_jitable(inline="always")
 def write_answer(words: Words, values: Columns, arguments: KernelArguments, output: Bytes) -> int:
     """Answer the query `words`. Return the size, or -1 if it or the measurement is invalid."""
-    columns, packed, whitening, sketches, step_count, workspace, scan_workspace, storage = arguments
+    columns, packed, whitening, structure, sketches, step_count = arguments[:6]
+    workspace, scan_workspace, storage = arguments[6:]
     if len(words) and words[0] == MARKER:
         size = write_covariance_answer(
-            words, values, columns, packed, whitening, sketches, step_count, storage,
-            scan_workspace, output,
+            words, values, columns, packed, whitening, structure.orthogonality, sketches,
+            step_count, storage, scan_workspace, output,
         )  # fmt: skip
     else:
         size = write_pursuit_answer(
-            words, values, columns, packed, whitening, sketches, step_count, workspace,
+            words, values, columns, packed, whitening, structure, sketches, step_count, workspace,
             scan_workspace, output,
         )  # fmt: skip
     return int(size)
@@ -113,6 +127,7 @@ def write_pursuit_answer(
     columns: Columns,
     packed: Nibbles,
     whitening: Floats,
+    structure: Structure,
     sketches: Bytes,
     step_count: int,
     workspace: Floats,
@@ -136,10 +151,17 @@ def write_pursuit_answer(
     floor = RESIDUAL_ENERGY_FLOOR * energy
     if not 0 < floor < math.inf:
         return -1
+    is_structured = len(structure.profiles) > 0
     for index in range(last):
         product, removed_energy = push_member(fit, index, index)
-        output[index] = encode_term(product * invert_norm(energy, floor), MAX_COARSE_CODE)
-        energy -= removed_energy
+        gain = _compute_cosine_gain(structure, index, channel_count)
+        cosine, energy = gain * product * invert_norm(energy, floor), energy - removed_energy
+        if is_structured:
+            solve_fit(fit, index)
+            equalize_state(structure, columns, ordered, fit, index, residual, floor)
+            fitted = structure.fitted[:index]
+            cosine = correlate_channel(structure, columns, ordered[index] + 0, fitted)
+        output[index] = encode_term(cosine, MAX_COARSE_CODE)
 
     threshold = words[3] / THRESHOLD_CODES_PER_TERM * UNIT_MAGNITUDE**2
     exact_fit_loss = 0.0
@@ -150,18 +172,40 @@ def write_pursuit_answer(
         if energy <= floor:
             loss = _compute_exact_fit_loss(fit, depth, projection_count, floor)
             exact_fit_loss = max(exact_fit_loss, loss)
+        levels, precise = output[level_offset:], output[precise_offset:]
+        members = output[coarse_offset:]
+        others = members[depth if reports & REPORT_MEMBERS else 0 :]
+        gain = _compute_cosine_gain(structure, depth, channel_count)
+        is_corrected = is_structured and not reports & REPORT_UNCORRECTED
+        if is_corrected:
+            equalize_state(structure, columns, ordered, fit, depth, residual, floor)
+            if reports & REPORT_NON_MEMBERS:
+                write_other_terms(structure, columns, ordered, fit, depth, True, precise)
+            if reports & REPORT_UNORDERED:
+                write_other_terms(structure, columns, unordered, fit, depth, False, others)
+            if reports & REPORT_MEMBERS:
+                confirms = reports & REPORT_SENSITIVITY != 0
+                write_worst_channel(structure, fit, depth, residual, floor, confirms, levels)
+                write_member_terms(
+                    structure, columns, fit, depth, residual, floor, confirms, members
+                )
+        else:
+            if reports & REPORT_MEMBERS:
+                power = max(energy, floor) / (projection_count - depth)
+                write_level(power, energy <= floor, levels)
+                member_gain = _compute_cosine_gain(structure, depth - 1, channel_count)
+                _write_member_terms(fit, depth, floor, member_gain, members)
+            if reports & REPORT_NON_MEMBERS:
+                _write_non_member_terms(fit, state, floor, gain, precise)
+            if reports & (REPORT_UNORDERED | REPORT_SCAN):
+                subtract_members(fit, fit.coefficients[:depth], fit.vectors[last], residual)
+            if reports & REPORT_UNORDERED:
+                _write_unordered_terms(residual, columns, unordered, floor, gain, others)
         if reports & REPORT_MEMBERS:
-            power = max(energy, floor) / (projection_count - depth)
-            write_level(power, energy <= floor, output[level_offset:])
-            _write_member_terms(fit, depth, floor, output[coarse_offset:])
             level_offset, coarse_offset = level_offset + 2, coarse_offset + depth
         if reports & REPORT_NON_MEMBERS:
-            _write_non_member_terms(fit, state, floor, output[precise_offset:])
             precise_offset += 3 * (last - depth)
-        if reports & (REPORT_UNORDERED | REPORT_SCAN):
-            subtract_members(fit, fit.coefficients[:depth], fit.vectors[last], residual)
         if reports & REPORT_UNORDERED:
-            _write_unordered_terms(residual, columns, unordered, floor, output[coarse_offset:])
             coarse_offset += len(unordered)
         if reports & REPORT_SCAN and reports & SCAN_STUDENTIZED:
             size += write_studentized_scan(
@@ -171,12 +215,16 @@ def write_pursuit_answer(
         elif reports & REPORT_SCAN:
             if reports & SCAN_OF_NOISE:
                 replace_with_noise(fit, depth, whitening, residual, scratch[:projection_count])
-            count = 1 if reports & SCAN_WITHOUT_STEPS else step_count
-            pursue_residual(
-                fit, depth, residual, scratch, floor, columns, packed, count, scan_workspace
-            )
+            if is_corrected:
+                fitted, gain = structure.fitted[:depth], 1.0
+                scan_residual(structure, columns, packed, fitted, residual, floor, scan_workspace)
+            else:
+                count = 1 if reports & SCAN_WITHOUT_STEPS else step_count
+                pursue_residual(
+                    fit, depth, residual, scratch, floor, columns, packed, count, scan_workspace
+                )
             size += write_proposals(
-                scan_workspace, channel_count, threshold, rice_bits, output[size:]
+                scan_workspace, channel_count, threshold / gain**2, rice_bits, output[size:]
             )
     for channel in ordered:
         for index in range(words[5]):
@@ -188,6 +236,13 @@ def write_pursuit_answer(
     loss_code = int(math.sqrt(exact_fit_loss) * UNIT_LOSS_CODE + 0.5)
     output[coarse_offset + last * words[5] + 1] = loss_code
     return int(size)
+
+
+@compile_inline
+def _compute_cosine_gain(structure: Structure, fitted_count: int, channel_count: int) -> float:
+    if not structure.orthogonality:
+        return 1.0
+    return math.sqrt(compute_term_gain(structure.orthogonality, fitted_count / channel_count))
 
 
 @compile_macro
@@ -315,35 +370,36 @@ def _compute_exact_fit_loss(fit: Fit, depth: int, projection_count: int, floor: 
 
 
 @compile_inline
-def _write_member_terms(fit: Fit, depth: int, floor: float, output: Bytes) -> None:
+def _write_member_terms(fit: Fit, depth: int, floor: float, gain: float, output: Bytes) -> None:
     energy = fit.products[len(fit.vectors) - 1]
     for index in range(depth):
         # Leaving a member out adds coefficient^2 / variance to the energy.
         coefficient, variance = fit.coefficients[index], fit.variances[index]
         correlation = coefficient / variance if variance else 0.0
-        scale = invert_norm(energy + coefficient * correlation, floor)
+        scale = gain * invert_norm(energy + coefficient * correlation, floor)
         output[index] = encode_term(correlation * scale, MAX_COARSE_CODE)
 
 
 @compile_inline
-def _write_non_member_terms(fit: Fit, state: Words, floor: float, output: Bytes) -> None:
+def _write_non_member_terms(
+    fit: Fit, state: Words, floor: float, gain: float, output: Bytes
+) -> None:
     keep_loops_compact()
     last = len(fit.vectors) - 1
-    scale = invert_norm(fit.products[last], floor)
+    scale = gain * invert_norm(fit.products[last], floor)
     size = 0
     for index in range(last):
         if not is_member(state, index):
-            code = encode_term(fit.products[index] * scale, MAX_PRECISE_CODE)
-            output[size], output[size + 1] = code & 255, code >> 8 & 255
-            output[size + 2], size = code >> 16, size + 3
+            write_precise_term(fit.products[index] * scale, output[size:])
+            size += 3
 
 
 @compile_leaf
 def _write_unordered_terms(
-    residual: Floats, columns: Columns, unordered: Words, floor: float, output: Bytes
+    residual: Floats, columns: Columns, unordered: Words, floor: float, gain: float, output: Bytes
 ) -> None:
     keep_loops_compact()
-    scale = invert_norm(multiply_rows(residual, residual), floor)
+    scale = gain * invert_norm(multiply_rows(residual, residual), floor)
     for index in range(len(unordered)):
         cosine = multiply_rows(residual, columns[unordered[index]]) * scale
         output[index] = encode_term(cosine, MAX_COARSE_CODE)

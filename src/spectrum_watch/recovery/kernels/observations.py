@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.recovery.kernels.algebra import (
-    Flags,
+    Columns,
     Floats,
     Integers,
     compile_entry_point,
@@ -34,6 +34,10 @@ from spectrum_watch.recovery.kernels.votes import (
     remove_skew,
 )
 
+_MAX_OPTIONAL_COUNT = 128
+"""Of the candidates that no modelled query has ordered. A plan's work grows with the square of the
+model's size, and a whole sub-band can stand out."""
+_BISECTION_COUNT = 24
 _MAX_SHARE = 0.9
 _MIN_TERM_FRACTION = 0.42  # Of the threshold's excess over 1.
 _NEW_CHANNEL_ODDS = 0.7
@@ -80,12 +84,12 @@ def build_model(
 
     A fraction `turnover` of the contributors is assumed to change.
     """
-    is_candidate, row_count = np.zeros(channel_count, np.bool_), 1  # One row is for `priors`.
+    strengths, row_count = np.zeros(channel_count, np.float32), 1  # One row is for `priors`.
     for index in range(length):
         table, scans = tables[index], np.frombuffer(scan_records[index], SCAN_TYPE)
-        _flag_candidates(criterion, table, scans, min_vote_sigma, is_candidate)
+        _rate_candidates(criterion, table, scans, min_vote_sigma, strengths)
         row_count += len(table.reports) + len(table.prefix_terms) + len(scans)
-    channels = list_flagged(is_candidate)
+    channels = _select_candidates(strengths, criterion.projection_count)
     candidates, size = np.zeros(len(channels), CHANNEL_TYPE), (row_count, len(channels))
     observations = Observations(
         np.zeros(size, np.bool_), np.full(size, np.nan), np.zeros(row_count),
@@ -175,21 +179,51 @@ def _convert_to_sigma(term: float, contributor_count: int) -> float:
 
 
 @compile_leaf
-def _flag_candidates(
+def _rate_candidates(
     criterion: Criterion,
     table: TermTable,
     scans: NDArray[Any],
     min_vote_sigma: float,
-    is_candidate: Flags,
+    strengths: Columns,
 ) -> None:
+    """Set each candidate's strength: its latest term, or infinity if it was ordered."""
     min_term = 1 + _MIN_TERM_FRACTION * (criterion.threshold - 1)
-    for column, channel in enumerate(table.channels):
-        is_ordered = column < len(table.prefix_terms)
-        is_candidate[channel] |= is_ordered or table.peak_terms[column] > min_term
     for scan in scans:
         min_vote = _choose_min_vote(criterion, scan, min_vote_sigma)
         for index in range(scan.listed_count):
-            is_candidate[scan.channels[index]] |= scan.votes[index] >= min_vote
+            if scan.votes[index] >= min_vote and strengths[scan.channels[index]] < math.inf:
+                strengths[scan.channels[index]] = estimate_term(scan, index)
+    for column, channel in enumerate(table.channels):
+        if column < len(table.prefix_terms):
+            strengths[channel] = math.inf
+        elif table.peak_terms[column] > min_term and strengths[channel] < math.inf:
+            strengths[channel] = table.peak_terms[column]
+
+
+@compile_subroutine
+def _select_candidates(strengths: Columns, max_term: int) -> Integers:
+    """Return the ordered channels and up to _MAX_OPTIONAL_COUNT of the strongest others."""
+    low, high = np.float32(0), np.float32(max_term + 1)
+    if _count_between(strengths, low) <= _MAX_OPTIONAL_COUNT:
+        high = low
+    for _ in range(_BISECTION_COUNT if high else 0):
+        middle = np.float32((low + high) / 2)
+        is_enough = _count_between(strengths, middle) <= _MAX_OPTIONAL_COUNT
+        low, high = (low, middle) if is_enough else (middle, high)
+    is_candidate = np.empty(len(strengths), np.bool_)
+    for channel in range(len(strengths)):
+        is_candidate[channel] = strengths[channel] > high
+    channels: Integers = list_flagged(is_candidate)
+    return channels
+
+
+@compile_leaf
+def _count_between(strengths: Columns, limit: np.float32) -> int:
+    """Return how many finite `strengths` exceed `limit`."""
+    count = 0
+    for channel in range(len(strengths)):
+        count += (strengths[channel] > limit) & (strengths[channel] < math.inf)
+    return count
 
 
 @compile_leaf
@@ -230,6 +264,8 @@ def _add_votes(
         if scan.votes[index] < min_vote:
             continue
         column = find_value(channels, scan.channels[index] + 0)
+        if column < 0:
+            continue
         term = estimate_term(scan, index)
         share = _add_term(candidates, observations, row, column, term, dimension)
         candidate = candidates[column]

@@ -21,6 +21,7 @@ from spectrum_watch.recovery.query import (
     MAX_PRECISE_CODE,
     REPORT_MEMBERS,
     REPORT_NON_MEMBERS,
+    REPORT_SENSITIVITY,
     REPORT_UNORDERED,
     TRAILING_CODE_COUNT,
 )
@@ -82,6 +83,7 @@ def decode_terms(query: bytes, moments: Moments, count: int, projection_count: i
     precise_offset = level_offset + level_count
     for row in range(len(states)):
         dimension = projection_count - members[row].sum() + 1
+        is_search = not reports[row] & REPORT_SENSITIVITY
         if reports[row] & REPORT_MEMBERS:
             levels_db[row] = moments[level_offset] / count / LEVEL_CODES_PER_DB - LEVEL_OFFSET_DB
             level_offset += 1
@@ -93,9 +95,9 @@ def decode_terms(query: bytes, moments: Moments, count: int, projection_count: i
             elif kind:
                 terms[row, column], mean_squares[row, column] = coarse[offset], squares[offset]
                 masking = _estimate_masking(coarse[offset], squares[offset], dimension)
-                maskings[column] = max(maskings[column], masking)
+                maskings[column] = max(maskings[column], masking * is_search)
                 offset += 1
-            if kind:
+            if kind and is_search:
                 peaks[column] = max(peaks[column], terms[row, column])
     prefix_terms = coarse[: len(ordered)]
     return TermTable(

@@ -1,0 +1,208 @@
+"""The compiled terms of a matrix for which the plain term's null law fails.
+
+`recovery/structure.py` finds the causes, and each has one correction:
+
+- *Orthogonal rows* fix the sum of all N terms, so fitting k channels raises the others' mean to
+  N / (N - k). Every term is divided by that.
+- In *sub-bands*, an idle term follows the residual's power in its column's rows. The residual is
+  *equalized* to the same power in each.
+- A column's *partners* are correlated with it. Its term uses the unit part outside the fitted ones.
+  A member is *confirmed* by its term with all partners fitted, which no partner's emitter raises.
+- A *sparse* column's term varies more if the residual lies in few rows. A confirming term is
+  scaled to the null law's variance.
+
+A *cosine* is the square root of a term over M. Vectors have the padded length.
+"""
+
+import math
+from typing import NamedTuple
+
+from spectrum_watch.recovery.kernels.algebra import (
+    Columns,
+    Floats,
+    Integers,
+    compile_inline,
+    compile_leaf,
+    invert_norm,
+)
+from spectrum_watch.recovery.kernels.arrays import find_value
+from spectrum_watch.recovery.kernels.fit import add_scaled_row, copy_row, multiply_rows
+from spectrum_watch.recovery.kernels.simd import keep_loops_compact
+from spectrum_watch.recovery.statistics import DEPENDENT_COLUMN_ENERGY
+
+MAX_PARTNER_COUNT = 8
+# The rows of `Structure.scratch`.
+EQUALIZED_ROW, CHANGE_ROW, FREEDOM_ROW, WEIGHT_ROW, SQUARE_ROW, ZERO_ROW = range(6)
+_OMITTED_ROW, _ENERGY_ROW, _GAIN_ROW, _PARTNER_ROW = range(6, 10)
+SCRATCH_ROW_COUNT = _PARTNER_ROW + MAX_PARTNER_COUNT + 1
+
+
+class Structure(NamedTuple):
+    orthogonality: float
+    """1 for orthogonal rows, and 0 for independent ones."""
+    profiles: Floats
+    """[sub-band, row]: weights that sum to 1. A matrix without sub-bands has one profile if it is
+    sparse or has partners, and otherwise none: it is not *structured*."""
+    bands: Integers
+    """Each row's sub-band. Empty if they overlap: each row is then equalized by itself."""
+    band_energies: Floats
+    """By sub-band: a row's energy over all columns."""
+    band_size: float
+    """The number of rows in the smallest sub-band."""
+    concentration: float
+    """The mean sum of a column's fourth powers if the matrix is sparse, and otherwise 0."""
+    partner_rules: Integers
+    """Rows of (offset, sign): channel n has the partner (offset + sign * n) modulo N."""
+    partner_share: float
+    """A typical column's energy outside the span of its partners."""
+    fitted: Integers
+    """Space for the fitted channels."""
+    basis: Floats
+    """Space for an orthonormal basis of their columns. A dependent column has a row of zeros."""
+    scratch: Floats
+
+
+@compile_inline
+def compute_term_gain(orthogonality: float, fitted_fraction: float) -> float:
+    """Return the inverse of an idle term's mean, with `fitted_fraction` of the columns fitted."""
+    free_fraction = max(1 - fitted_fraction, 1e-9)
+    return free_fraction / (free_fraction + orthogonality * fitted_fraction)
+
+
+@compile_inline
+def get_partner(structure: Structure, rule: int, channel: int, channel_count: int) -> int:
+    offset, sign = structure.partner_rules[rule, 0], structure.partner_rules[rule, 1]
+    return int((offset + sign * channel) % channel_count)
+
+
+@compile_leaf
+def equalize_residual(
+    structure: Structure, columns: Columns, fitted: Integers, residual: Floats, floor: float
+) -> None:
+    """Set EQUALIZED_ROW, whose inner product with a column is that channel's cosine."""
+    keep_loops_compact()
+    size, scratch, bands = columns.shape[1], structure.scratch, structure.bands
+    squares, energies, gains = scratch[SQUARE_ROW], scratch[_ENERGY_ROW], scratch[_GAIN_ROW]
+    for row in range(size):
+        squares[row], energies[row] = residual[row] ** 2, 0.0
+    for index in range(len(fitted) if structure.orthogonality else 0):
+        for row in range(size):
+            energies[row] += columns[fitted[index], row] ** 2
+    for band in range(len(structure.profiles)):
+        profile = structure.profiles[band]
+        power = multiply_rows(squares, profile) if len(bands) else squares[band]
+        fraction = multiply_rows(energies, profile) / structure.band_energies[band]
+        gain = math.sqrt(compute_term_gain(structure.orthogonality, fraction))
+        gains[band] = gain * invert_norm(size * power, floor)
+    for row in range(size):
+        scratch[EQUALIZED_ROW, row] = residual[row] * gains[bands[row] if len(bands) else row]
+
+
+@compile_leaf
+def _orthonormalize_column(column: Columns, basis: Floats, others: Floats, vector: Floats) -> float:
+    """Set `vector` to the unit part of `column` outside both sets of orthonormal rows, or to 0.
+
+    Return the inverse of that part's norm, or 0.
+    """
+    keep_loops_compact()
+    copy_row(vector, column)
+    for row in range(len(basis) + len(others)):
+        unit = basis[row] if row < len(basis) else others[row - len(basis)]
+        add_scaled_row(vector, -multiply_rows(vector, unit), unit)
+    scale = invert_norm(multiply_rows(vector, vector), DEPENDENT_COLUMN_ENERGY)
+    for row in range(len(vector)):
+        vector[row] *= scale
+    return float(scale)
+
+
+@compile_leaf
+def correlate_channel(
+    structure: Structure, columns: Columns, channel: int, fitted: Integers
+) -> float:
+    """Return the cosine of `channel`, after `equalize_residual` for a fit without it."""
+    keep_loops_compact()
+    units, none, count = structure.scratch[_PARTNER_ROW:], structure.basis[:0], 0
+    for rule in range(len(structure.partner_rules)):
+        partner = get_partner(structure, rule, channel, len(columns))
+        if partner != channel and find_value(fitted, partner) >= 0:
+            count += _orthonormalize_column(columns[partner], none, units[:count], units[count]) > 0
+    equalized = structure.scratch[EQUALIZED_ROW]
+    if not count:
+        return float(multiply_rows(equalized, columns[channel]))
+    _orthonormalize_column(columns[channel], none, units[:count], units[count])
+    freedom = max(1 - count / structure.band_size, 0.0)
+    return float(math.sqrt(freedom) * multiply_rows(equalized, units[count]))
+
+
+@compile_leaf
+def compute_freedoms(structure: Structure, fitted_count: int) -> None:
+    """Set FREEDOM_ROW to each row's share outside the span of `basis`: 1 less its leverage."""
+    keep_loops_compact()
+    freedoms = structure.scratch[FREEDOM_ROW]
+    for row in range(len(freedoms)):
+        freedoms[row] = 1.0
+    for index in range(fitted_count):
+        for row in range(len(freedoms)):
+            freedoms[row] -= structure.basis[index, row] ** 2
+
+
+@compile_leaf
+def confirm_member(
+    structure: Structure,
+    columns: Columns,
+    channel: int,
+    fitted: Integers,
+    residual: Floats,
+    floor: float,
+) -> float:
+    """Return the cosine that confirms a fitted `channel`, after `compute_freedoms`.
+
+    CHANGE_ROW must hold what `residual` gains if the channel is left out.
+    """
+    keep_loops_compact()
+    size, scratch, column = columns.shape[1], structure.scratch, columns[channel]
+    change, omitted, units = scratch[CHANGE_ROW], scratch[_OMITTED_ROW], scratch[_PARTNER_ROW:]
+    energy = product = multiply_rows(change, change)  # The latter is that with the measurement.
+    if not energy:
+        return 0.0
+    copy_row(omitted, residual)
+    count = 0
+    for rule in range(len(structure.partner_rules)):  # Fit the other partners too.
+        partner, unit = get_partner(structure, rule, channel, len(columns)), units[count]
+        basis = structure.basis[: len(fitted)]
+        if find_value(fitted, partner) < 0:
+            scale = _orthonormalize_column(columns[partner], basis, units[:count], unit)
+            weight = multiply_rows(change, columns[partner])
+            if not scale and weight**2 > DEPENDENT_COLUMN_ENERGY * energy:
+                return 0.0  # The partner can replace the channel.
+            weight *= scale
+            overlap = multiply_rows(unit, omitted)
+            add_scaled_row(change, -weight, unit)
+            add_scaled_row(omitted, -overlap, unit)
+            energy, product, count = (
+                energy + weight**2,
+                product - weight * overlap,
+                count + (scale > 0),
+            )
+    add_scaled_row(omitted, product / energy, change)
+    equalize_residual(structure, columns, fitted, omitted, floor)
+    term = size * multiply_rows(scratch[EQUALIZED_ROW], column) ** 2
+    if len(structure.partner_rules):  # The partners leave less of the column than chance would.
+        peak = 0
+        for row in range(size):
+            peak = row if abs(column[row]) > abs(column[peak]) else peak
+        profile = structure.profiles[structure.bands[peak] if len(structure.bands) else peak]
+        freedom = multiply_rows(scratch[FREEDOM_ROW], profile)
+        freedom = max(freedom + (1 - count) * multiply_rows(profile, profile), 0.0)
+        term = size * freedom * multiply_rows(scratch[EQUALIZED_ROW], change) ** 2 / energy
+    return math.sqrt(min(term, 1 + (term - 1) / measure_widening(structure, size)) / size)
+
+
+@compile_leaf
+def measure_widening(structure: Structure, size: int) -> float:
+    """Return an idle term's standard deviation for EQUALIZED_ROW, over that of the null law."""
+    keep_loops_compact()
+    kurtosis = 0.0
+    for row in range(size):
+        kurtosis += size * structure.scratch[EQUALIZED_ROW, row] ** 4
+    return math.sqrt(max(1 + structure.concentration * (kurtosis - 3) / 2, 1.0))

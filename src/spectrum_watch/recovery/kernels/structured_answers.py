@@ -1,0 +1,212 @@
+"""The parts of a compiled answer that differ for a structured matrix (`structured.py`)."""
+
+import math
+
+from spectrum_watch.recovery.kernels.algebra import (
+    Bytes,
+    Columns,
+    Floats,
+    Integers,
+    Words,
+    compile_leaf,
+)
+from spectrum_watch.recovery.kernels.codes import encode_term, write_level, write_precise_term
+from spectrum_watch.recovery.kernels.fit import Fit, add_scaled_row, multiply_rows, subtract_members
+from spectrum_watch.recovery.kernels.proposals import (
+    UNIT_MAGNITUDE,
+    Nibbles,
+    Shorts,
+    correlate_residual,
+)
+from spectrum_watch.recovery.kernels.simd import keep_loops_compact
+from spectrum_watch.recovery.kernels.structured import (
+    CHANGE_ROW,
+    EQUALIZED_ROW,
+    FREEDOM_ROW,
+    SQUARE_ROW,
+    WEIGHT_ROW,
+    ZERO_ROW,
+    Structure,
+    compute_freedoms,
+    confirm_member,
+    correlate_channel,
+    equalize_residual,
+    get_partner,
+    measure_widening,
+)
+from spectrum_watch.recovery.query import (
+    LOSS_CODES_PER_DB,
+    MAX_COARSE_CODE,
+    MAX_LOSS_CODE,
+    MIN_SENSITIVITY_CODE,
+    SUB_BAND_BIT,
+)
+from spectrum_watch.recovery.statistics import DEPENDENT_COLUMN_ENERGY
+
+_SIGN_EFFICIENCY = 2 / math.pi
+"""Of a term whose rows are each equalized, which leaves only the residual's signs."""
+
+
+@compile_leaf
+def equalize_state(
+    structure: Structure,
+    columns: Columns,
+    ordered: Words,
+    fit: Fit,
+    depth: int,
+    residual: Floats,
+    floor: float,
+) -> None:
+    """Set `structure.fitted`, `residual` and its equalized form for the solved `fit`."""
+    for index in range(depth):
+        structure.fitted[index] = ordered[fit.members[index]]
+    subtract_members(fit, fit.coefficients[:depth], fit.vectors[len(ordered)], residual)
+    equalize_residual(structure, columns, structure.fitted[:depth], residual, floor)
+
+
+@compile_leaf
+def write_other_terms(
+    structure: Structure,
+    columns: Columns,
+    channels: Words,
+    fit: Fit,
+    depth: int,
+    is_ordered: bool,
+    output: Bytes,
+) -> None:
+    """Write the precise terms of the ordered non-members, or the terms of unordered `channels`."""
+    keep_loops_compact()
+    member_count = 0
+    for index in range(len(channels)):
+        if is_ordered and member_count < depth and fit.members[member_count] == index:
+            member_count += 1
+            continue
+        cosine = correlate_channel(
+            structure, columns, channels[index] + 0, structure.fitted[:depth]
+        )
+        if is_ordered:
+            write_precise_term(cosine, output[3 * (index - member_count) :])
+        else:
+            output[index] = encode_term(cosine, MAX_COARSE_CODE)
+
+
+@compile_leaf
+def write_member_terms(
+    structure: Structure,
+    columns: Columns,
+    fit: Fit,
+    depth: int,
+    residual: Floats,
+    floor: float,
+    confirms: bool,
+    output: Bytes,
+) -> None:
+    """Write the leave-one-out terms, after `write_worst_channel`."""
+    keep_loops_compact()
+    fitted, weights = structure.fitted[:depth], structure.scratch[WEIGHT_ROW, :depth]
+    change = structure.scratch[CHANGE_ROW]
+    for index in range(depth):
+        # A member's part outside the others' span is its row of the inverse Gram matrix.
+        is_spanned = _is_spanned(fit, depth, index)
+        scale = 0.0 if is_spanned else fit.coefficients[index] / fit.variances[index]
+        for other in range(depth):
+            weights[other] = 0.0
+            for row in range(depth):
+                weights[other] -= scale * fit.inverse[row, index] * fit.inverse[row, other]
+        subtract_members(fit, weights, structure.scratch[ZERO_ROW], change)
+        if confirms:
+            cosine = confirm_member(structure, columns, fitted[index], fitted, residual, floor)
+        else:
+            add_scaled_row(change, 1.0, residual)
+            equalize_residual(structure, columns, fitted, change, floor)
+            cosine = correlate_channel(structure, columns, fitted[index], fitted)
+        output[index] = encode_term(cosine, MAX_COARSE_CODE)
+
+
+@compile_leaf
+def _is_spanned(fit: Fit, depth: int, index: int) -> bool:
+    """Return whether the other members span member `index`, so that omitting it changes nothing."""
+    keep_loops_compact()
+    is_spanned = not fit.variances[index]
+    for other in range(index + 1, depth):
+        weight = 0.0  # Of this member in a later, dependent one.
+        for row in range(0 if fit.variances[other] else other):
+            weight += fit.inverse[row, index] * fit.factor[row, fit.members[other]]
+        is_spanned |= weight * weight > DEPENDENT_COLUMN_ENERGY
+    return is_spanned
+
+
+@compile_leaf
+def write_worst_channel(
+    structure: Structure,
+    fit: Fit,
+    depth: int,
+    residual: Floats,
+    floor: float,
+    confirms: bool,
+    output: Bytes,
+) -> None:
+    """Write the level of the noisiest sub-band, after `equalize_state`, and set the `basis`.
+
+    If the state `confirms` its members, write instead the least share of an emitter's power that
+    a term shows, and the least maximum of a term.
+    """
+    keep_loops_compact()
+    scratch, size = structure.scratch, structure.profiles.shape[1]
+    freedoms, squares = scratch[FREEDOM_ROW], scratch[SQUARE_ROW]
+    for index in range(depth):
+        subtract_members(fit, fit.inverse[index, :depth], scratch[ZERO_ROW], structure.basis[index])
+    compute_freedoms(structure, depth)
+    for row in range(size):
+        squares[row] = residual[row] ** 2
+    min_power = floor / (size - depth)
+    power, share, max_term = min_power, 1.0, float(size)
+    for band in range(len(structure.profiles)):
+        profile = structure.profiles[band]
+        freedom = multiply_rows(freedoms, profile)
+        dimension = freedom / multiply_rows(profile, profile)
+        if dimension > 0.5:
+            power = max(power, multiply_rows(squares, profile) / freedom)
+        share, max_term = min(share, freedom), min(max_term, dimension)
+    if not confirms:
+        write_level(power, power <= min_power, output)
+        return
+    efficiency = 1.0 if len(structure.bands) else _SIGN_EFFICIENCY
+    max_term = efficiency * (max_term - len(structure.partner_rules))
+    # A sparse emitter widens its own term, and is lost where its rows are fitted.
+    max_term /= math.sqrt(1 + (structure.concentration * max_term) ** 2 / (2 * size))
+    max_term *= 1 - structure.concentration * (1 - share)
+    share *= efficiency * structure.partner_share / measure_widening(structure, size)
+    loss = int(0.5 - 10 * LOSS_CODES_PER_DB * math.log10(max(share, 1e-9)))
+    code = min(int(max(max_term + 0.25, 0.0)), SUB_BAND_BIT - 1) if loss <= MAX_LOSS_CODE else 0
+    code += SUB_BAND_BIT * (2 * min(loss, MAX_LOSS_CODE) + (len(structure.profiles) > 1))
+    output[0], output[1] = code & 255, MIN_SENSITIVITY_CODE + code >> 8
+
+
+@compile_leaf
+def scan_residual(
+    structure: Structure,
+    columns: Columns,
+    packed: Nibbles,
+    fitted: Integers,
+    residual: Floats,
+    floor: float,
+    workspace: Shorts,
+) -> None:
+    """Like `proposals.pursue_residual`, without local steps."""
+    keep_loops_compact()
+    channel_count, size = columns.shape
+    equalize_residual(structure, columns, fitted, residual, floor)
+    equalized, unit = structure.scratch[EQUALIZED_ROW], UNIT_MAGNITUDE * math.sqrt(size)
+    if not multiply_rows(equalized, equalized):
+        for channel in range(channel_count):
+            workspace[channel] = 0
+        return
+    correlate_residual(equalized, unit, packed, -1, workspace)
+    for member in fitted:
+        for rule in range(len(structure.partner_rules)):
+            partner = get_partner(structure, rule, member, channel_count)
+            cosine = correlate_channel(structure, columns, partner, fitted)
+            workspace[partner] = int(unit * abs(cosine))
+    for member in fitted:
+        workspace[member] = 0
