@@ -10,6 +10,7 @@
 - `outage_replay`: the alerts that recovered maps add. `replay_scheduler` orders those maps.
 - `imported`: the alerts and incident ids that earlier releases issued, from a migration.
 - `incidents`: groups the unlicensed listings of the best maps, and applies officers' actions.
+- `hop_length`: how brief a hop is, for `incidents` and `level_indexer`.
 - `level_indexer`: indexes level reports, from which `levels` derives positions.
 - `sites`: the receivers' locations and regions at each frame.
 - `snapshots`: the index at a cut, in the log. `pruning` deletes the rows about removed frames, and

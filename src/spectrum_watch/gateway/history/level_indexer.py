@@ -16,6 +16,7 @@ from spectrum_watch.formats.origins import Measured, locate_segment
 from spectrum_watch.gateway.errors import TruncatedError
 from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.detector import Listings, Violation
+from spectrum_watch.gateway.history.hop_length import count_hop_frames
 from spectrum_watch.gateway.history.licences import find_covered_end_frame, load_licensing
 from spectrum_watch.gateway.history.sites import read_regions, read_site_history
 from spectrum_watch.gateway.worker import LogReader
@@ -39,6 +40,8 @@ class AreaClaim(NamedTuple):
     start_frame: int
     end_frame: int
     alert_count: int
+    is_lasting: bool = False
+    """It is as brief as a hop, but only a part of a longer transmission."""
 
 
 class _Sighting(NamedTuple):
@@ -76,6 +79,7 @@ def index_levels(
     maps = list(reader.iterate_records(from_frame, max((item.stop for item in alerted), default=0)))
     violations: list[Violation] = []
     claims = []
+    lasting = _find_lasting(reader, database, record.frame, [item[:2] for item in judged])
     for finding, frames, has_alert in judged:
         violation_count = len(violations)
         if has_alert:
@@ -85,8 +89,39 @@ def index_levels(
             violations.append(violation)
         if frames:
             alert_count = len(violations) - violation_count
-            claims.append(AreaClaim(finding.channel, frames.start, frames.stop, alert_count))
+            extent = finding.channel, frames.start, frames.stop
+            claims.append(AreaClaim(*extent, alert_count, finding in lasting))
     return violations, claims
+
+
+def _find_lasting(
+    reader: LogReader,
+    database: sqlite3.Connection,
+    log_frame: int,
+    claims: list[tuple[_Finding, range]],
+) -> set[_Finding]:
+    """Return the findings that claim only a brief part of a transmission that is no hop.
+
+    A report ends with its window, and the next one can lack a position.
+    """
+    band = reader.configuration.band
+    hop_frames = count_hop_frames(band)
+    brief = [item for item, frames in claims if 0 < len(frames) < hop_frames]
+    licensing = load_licensing(database, band, log_frame) if brief else None
+    if not licensing or licensing.grouping_version < 2:
+        return set()
+    end_frames = [item.frames.stop for item in brief]
+    to_frame = min(max(end_frames) + hop_frames + MAX_GAP_FRAME_COUNT, log_frame)
+    maps, lasting = list(reader.iterate_records(min(end_frames), to_frame)), set()
+    for item in brief:
+        end_frame = item.frames.stop
+        for record in maps:
+            if 0 <= record.frame - end_frame <= MAX_GAP_FRAME_COUNT:
+                end_frame = record.end_frame if item.channel in record.channels else end_frame
+        is_on_air = end_frame > item.frames.stop and end_frame + MAX_GAP_FRAME_COUNT >= log_frame
+        if is_on_air or end_frame - item.transmission_start_frame >= hop_frames:
+            lasting.add(item)
+    return lasting
 
 
 def index_segments(

@@ -51,8 +51,10 @@ class _LayoutAttachment(msgspec.Struct):
 class Licensing:
     """One loaded licence table, with its coverage cached between validity dates."""
 
-    def __init__(self, band: Band, frame: int, licences: list[Licence]) -> None:
-        self.frame = frame
+    def __init__(
+        self, band: Band, frame: int, licences: list[Licence], grouping_version: int
+    ) -> None:
+        self.frame, self.grouping_version = frame, grouping_version
         self.licences = licences
         self.table = LicenceTable(licences, band)
         self._band = band
@@ -119,7 +121,7 @@ def _decode_licensing(
     if attachment.part_ids:
         rows = (database.execute(query, (part_id,)).fetchone() for part_id in attachment.part_ids)
         attachment = decode_attachment(b"".join(decode_attachment(*row).part for row in rows))
-    return Licensing(band, frame, attachment.licences or [])
+    return Licensing(band, frame, attachment.licences or [], attachment.grouping_version)
 
 
 def _iterate_loads(database: sqlite3.Connection, end_frame: int) -> Iterator[_LayoutAttachment]:
@@ -167,7 +169,9 @@ def prepare_licences(
     if outside_count := sum(item.high_hz <= low_hz or item.low_hz >= high_hz for item in licences):
         warnings.append(f"{outside_count:,} of {count:,} licences lie outside the monitored band")
     report = api.LicenceLoad(None, None, count, ignored_columns, warnings, terms, MEANINGS)
-    data = encode_attachment(change_id, licences=licences, author=author, register_layout=layout)
+    data = encode_attachment(
+        change_id, licences=licences, author=author, register_layout=layout, grouping_version=2
+    )
     if len(data) <= PART_BYTES:
         return [data], report
     offsets = range(0, len(data), PART_BYTES)

@@ -149,10 +149,12 @@ class GroupingPass:
     def _follow_claims(self, record: MapRecord) -> None:
         """Update `area_channels`. A run stays in it through frames that cannot show its end."""
         frame, previous, listed = record.frame, self.state.area_channels, set(record.channels)
-        claimed, alert_counts = set(), Counter[int]()
-        for channel, start_frame, end_frame, alert_count in self.inputs.claims:
+        claimed, lasting, alert_counts = set(), set(), Counter[int]()
+        for channel, start_frame, end_frame, alert_count, is_lasting in self.inputs.claims:
             if start_frame < record.end_frame and frame < end_frame:
                 claimed.add(channel)
+                if is_lasting:
+                    lasting.add(channel)
                 if alert_count and start_frame >= frame:
                     alert_counts[channel] += alert_count
         claimed &= listed
@@ -161,7 +163,8 @@ class GroupingPass:
         for first, last in convert_to_ranges(sum(1 << channel for channel in started)):
             channels = range(first, last + 1)
             alert_count = sum(alert_counts[channel] for channel in channels)
-            self._add_violation(channels, frame, alert_count, is_outside_area=True)
+            can_hop = lasting.isdisjoint(channels)
+            self._add_violation(channels, frame, alert_count, is_outside_area=True, can_hop=can_hop)
         for channel in started - listed:
             totals = self._find_totals(channel, frame)
             totals.end_frame = totals.idle_frame = frame + 1
@@ -209,7 +212,13 @@ class GroupingPass:
         return (held or self.parts[self.state.slots[channel]]).totals
 
     def _add_violation(
-        self, channels: Collection[int], frame: int, alert_count: int, *, is_outside_area: bool
+        self,
+        channels: Collection[int],
+        frame: int,
+        alert_count: int,
+        *,
+        is_outside_area: bool,
+        can_hop: bool = True,
     ) -> None:
         def create_totals(selected: Collection[int]) -> Totals:
             return Totals(frame, frame, frame, set(selected), alert_count, is_outside_area)
@@ -222,7 +231,7 @@ class GroupingPass:
                 self._hops.add_channels(held, new, frame)
                 return
         # A hop beside an incident must not widen it: in time it would absorb its neighbours.
-        if not (new and self._hops.hold_if_hopping(create_totals(new))):
+        if not (new and can_hop and self._hops.hold_if_hopping(create_totals(new))):
             self._add_totals(create_totals(channels), dict.fromkeys(channels, frame))
 
     def _add_released(self, item: Transmission, is_hop: bool) -> None:

@@ -5,18 +5,17 @@ is over by then is a hop. See journal/decisions/enforcement/hopping-incidents.md
 """
 
 from collections.abc import Iterator
-from math import ceil
 from operator import itemgetter
 
 import msgspec
 
 from spectrum_watch.configuration import Band
+from spectrum_watch.gateway.history.hop_length import count_hop_frames
 from spectrum_watch.gateway.history.incidents.totals import Totals
 
 MIN_CHANNEL_COUNT = 8
 WINDOW_S = 10.0
 """The band is hopping if alerts appeared on that many new channels, one by one, in this time."""
-MAX_HOP_S = 0.5
 MAX_GAP_S = 0.1
 """The slots of a TDMA call form one transmission."""
 
@@ -37,11 +36,6 @@ class HopState(msgspec.Struct, array_like=True):
     """The alert frame of each of the latest new channels, oldest first."""
     held: list[Transmission] = []
     """Oldest first."""
-
-
-def count_hop_frames(band: Band) -> int:
-    """Return the length from which a transmission is not a hop."""
-    return max(2, ceil(1000 * MAX_HOP_S / band.frame_period_ms))
 
 
 class HopFilter:

@@ -37,12 +37,16 @@ def read_inputs(database: sqlite3.Connection, frames: range, held_frame: int) ->
         (frames.start, frames.stop),
     ):
         suppressions[frame].append((channel, bool(is_suppressed)))
-    return Inputs([AreaClaim(*row) for row in claims], anchors.fetchall(), dict(suppressions))
+    decoded = [AreaClaim(row[0], row[1], row[2], row[3] or 0, row[3] is None) for row in claims]
+    return Inputs(decoded, anchors.fetchall(), dict(suppressions))
 
 
 def store_claim(database: sqlite3.Connection, claim: AreaClaim) -> None:
-    """Store one row per block, or extend the row that `claim` continues."""
-    channel, start_frame, end_frame, alert_count = claim
+    """Store one row per block, or extend the row that `claim` continues.
+
+    `is_lasting` is stored as a second row without an `alert_count`.
+    """
+    channel, start_frame, end_frame, alert_count, is_lasting = claim
     for block_frame in range(get_block_start(start_frame), end_frame, BLOCK_FRAMES):
         first, end = max(start_frame, block_frame), min(end_frame, block_frame + BLOCK_FRAMES)
         statement = (
@@ -52,5 +56,6 @@ def store_claim(database: sqlite3.Connection, claim: AreaClaim) -> None:
         values = end, block_frame, channel, first
         if alert_count or not database.execute(statement, values).rowcount:
             row = block_frame, channel, first, end, alert_count
-            database.execute("INSERT INTO area_claims VALUES (?, ?, ?, ?, ?)", row)
+            rows = [row, (*row[:-1], None)] if is_lasting else [row]
+            database.executemany("INSERT INTO area_claims VALUES (?, ?, ?, ?, ?)", rows)
         alert_count = 0

@@ -12,6 +12,7 @@ from spectrum_watch.gateway.history.alerts import find_violation
 from spectrum_watch.gateway.history.blocks import KEY_PATTERN, Key, format_key, parse_key
 from spectrum_watch.gateway.history.database import open_snapshot, read_position
 from spectrum_watch.gateway.history.detector import Violation
+from spectrum_watch.gateway.history.hop_length import count_hop_frames
 from spectrum_watch.gateway.history.incidents import ids
 from spectrum_watch.gateway.history.incidents.actions import list_actions
 from spectrum_watch.gateway.history.incidents.blocks import is_regrouping
@@ -20,7 +21,6 @@ from spectrum_watch.gateway.history.incidents.cursor import (
     decode_cursor,
     encode_cursor,
 )
-from spectrum_watch.gateway.history.incidents.hopping import count_hop_frames
 from spectrum_watch.gateway.history.incidents.settings import read_settings
 from spectrum_watch.gateway.history.incidents.table import (
     Incident,

@@ -1,0 +1,74 @@
+"""Whether a transmission outside its licence's area is a hop depends on its whole length."""
+
+from collections import Counter
+
+import pytest
+
+from spectrum_watch import api
+from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.incidents import find_incident
+from spectrum_watch.gateway.history.licences import prepare_licences
+from spectrum_watch.protocol.levels import LevelReport, Segment, encode_report
+from tests.gateway.mock_cluster import MemoryLog, create_configuration
+from tests.gateway.test_history import build_index, create_reader
+from tests.gateway.test_licence_areas import LOCAL
+from tests.gateway.test_origins import OTHER_SITE, create_segment, locate_receivers
+from tests.gateway.test_recovery_order import list_alerts, list_incidents
+
+CHANNEL = 5
+REGISTER = b"id,low (MHz),high (MHz),latitude,longitude,radius (km)\n1,105,106,0.7,0.7,5\n"
+REPORT_DELAY_FRAMES = 40
+
+
+def create_log(offsets, located_windows, *, is_legacy=False):
+    """An unlicensed hopper, and a violator on `CHANNEL`. A window has 100 frames."""
+    log = MemoryLog(locate_receivers(create_configuration()))
+    reader, choices = create_reader(log, None), api.RegisterChoices()
+    attachments, _ = prepare_licences(reader, REGISTER, choices, [], "", b"")
+    log.append(attachments=[encode_attachment(licences=[LOCAL])] if is_legacy else attachments)
+    first_frame, reports = log.end_frame, {}
+    for start in range(0, 600, 100):
+        if listed := [item - start for item in offsets if 0 <= item - start < 100]:
+            extent = CHANNEL, offsets[0] - start, listed[-1] + 1
+            is_located = start // 100 in located_windows
+            segment = create_segment(*extent, OTHER_SITE) if is_located else Segment(*extent, 1, [])
+            report = LevelReport(first_frame + start, b"\xff" * 5, [segment])
+            reports[start + 100 + REPORT_DELAY_FRAMES] = encode_report(report)
+    for offset in range(800):
+        hop = [10 + offset // 10 % 50] * (offset % 10 == 0 and offset < 700)
+        log.append(hop + [CHANNEL] * (offset in offsets), levels=reports.get(offset, b""))
+    return log
+
+
+def find_area_incident(log, directory, seed=0):
+    reader = build_index(log, directory, seed)
+    alerts, incidents = list_alerts(reader), list_incidents(reader)
+    found = {item["id"]: find_incident(reader, f"alert-{item['id']}", 0) for item in alerts}
+    counts = Counter(item.id for item in found.values())
+    (alert_id,) = [item["id"] for item in alerts if item["outside_licence_area"]]
+    return found[alert_id], all(item["alert_count"] == counts[item["id"]] > 0 for item in incidents)
+
+
+@pytest.mark.parametrize("period", [1, 3], ids=["carrier", "slots"])
+@pytest.mark.parametrize(
+    ("offsets", "located_windows"),
+    [(range(190, 400), {1, 3}), (range(190, 290), {1}), (range(110, 210), {2})],
+    ids=["unlocated middle", "located start", "located end"],
+)
+def test_brief_part_of_a_long_transmission_is_no_hop(tmp_path, offsets, located_windows, period):
+    log = create_log(offsets[::period], located_windows)
+    incident, has_exact_counts = find_area_incident(log, tmp_path, period)
+    assert (incident.first_channel, incident.hop_channel_count) == (CHANNEL, 0)
+    assert incident.outside_licence_area and has_exact_counts
+
+
+@pytest.mark.parametrize("offsets", [range(150, 160), range(190, 200), range(180, 215)])
+def test_brief_transmission_is_a_hop(tmp_path, offsets):
+    incident, has_exact_counts = find_area_incident(create_log(offsets, {1, 2}), tmp_path)
+    assert incident.hop_channel_count and has_exact_counts
+
+
+def test_table_of_release_1_0_0_keeps_the_ids_of_that_release(tmp_path):
+    log = create_log(range(190, 400), {1, 3}, is_legacy=True)
+    ids = [item["id"] for item in list_incidents(build_index(log, tmp_path))]
+    assert f"{log.records[1 + 300].frame}-{CHANNEL}" in ids
