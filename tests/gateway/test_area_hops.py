@@ -20,7 +20,7 @@ REGISTER = b"id,low (MHz),high (MHz),latitude,longitude,radius (km)\n1,105,106,0
 REPORT_DELAY_FRAMES = 40
 
 
-def create_log(offsets, located_windows, *, is_legacy=False):
+def create_log(offsets, located_windows, *, is_legacy=False, tracked_offset=0):
     """An unlicensed hopper, and a violator on `CHANNEL`. A window has 100 frames."""
     log = MemoryLog(locate_receivers(create_configuration()))
     reader, choices = create_reader(log, None), api.RegisterChoices()
@@ -28,8 +28,10 @@ def create_log(offsets, located_windows, *, is_legacy=False):
     log.append(attachments=[encode_attachment(licences=[LOCAL])] if is_legacy else attachments)
     first_frame, reports = log.end_frame, {}
     for start in range(0, 600, 100):
-        if listed := [item - start for item in offsets if 0 <= item - start < 100]:
-            extent = CHANNEL, offsets[0] - start, listed[-1] + 1
+        if listed := [
+            item - start for item in offsets if 0 <= item - start < 100 and item >= tracked_offset
+        ]:
+            extent = CHANNEL, max(offsets[0], tracked_offset) - start, listed[-1] + 1
             is_located = start // 100 in located_windows
             segment = create_segment(*extent, OTHER_SITE) if is_located else Segment(*extent, 1, [])
             report = LevelReport(first_frame + start, b"\xff" * 5, [segment])
@@ -66,6 +68,14 @@ def test_brief_part_of_a_long_transmission_is_no_hop(tmp_path, offsets, located_
 def test_brief_transmission_is_a_hop(tmp_path, offsets):
     incident, has_exact_counts = find_area_incident(create_log(offsets, {1, 2}), tmp_path)
     assert incident.hop_channel_count and has_exact_counts
+
+
+def test_alert_names_its_emission_although_the_coordinator_did_not_see_its_start(tmp_path):
+    log = create_log(range(10, 700), {1}, tracked_offset=120)
+    (alert,) = [
+        item for item in list_alerts(build_index(log, tmp_path)) if item["first_channel"] == 5
+    ]
+    assert alert["emission_id"] == f"{log.records[1 + 10].frame}-{CHANNEL}"
 
 
 def test_table_of_release_1_0_0_keeps_the_ids_of_that_release(tmp_path):

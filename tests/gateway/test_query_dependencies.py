@@ -28,6 +28,7 @@ from spectrum_watch.gateway.history.incidents import IncidentQuery, read_inciden
 from spectrum_watch.gateway.history.levels import OriginQuery, read_origin
 from spectrum_watch.gateway.history.occupancy import read_activity
 from spectrum_watch.gateway.worker import LogEnd
+from spectrum_watch.protocol.records import Status
 from tests.gateway import mock_cluster
 from tests.gateway.mock_cluster import MockCluster, wait_until
 from tests.gateway.test_failover import isolate_gateway
@@ -35,6 +36,7 @@ from tests.gateway.test_history import build_index
 from tests.gateway.test_http import create_client, get_when_available
 from tests.gateway.test_incident_rules import add_frames
 from tests.gateway.test_recovery_order import FIRST_FRAME, RecoveringLog
+from tests.gateway.test_snapshots import create_truncated_reader, truncate_log
 
 FRAMES, CHANNELS = range(FIRST_FRAME + 1, FIRST_FRAME + 5), range(64)
 REGION = OriginQuery("north")
@@ -91,7 +93,7 @@ def test_partitioned_gateway_refuses_an_open_emission(log, tmp_path, run_query):
 
 
 def test_emission_that_is_unobserved_since_before_the_interval_can_still_span_it(log, tmp_path):
-    add_frames(log, 10, status=mock_cluster.Status.SATURATED)
+    add_frames(log, 10, status=Status.SATURATED)
     reader = bind_request(build_index(log, tmp_path), is_current=False)
     frames = range(log.end_frame - 5, log.end_frame - 2)
     assert list_emissions(reader, frames, range(9))["emissions"] == []
@@ -235,3 +237,38 @@ def test_partitioned_gateway_answers_only_what_no_later_record_can_change(tmp_pa
             assert get_content(path) == expected[path], path
         for path in open_paths:
             assert client.get(f"/v1/{path}").status_code == 503, path
+
+
+def test_page_without_a_start_is_refused_once_a_cut_has_passed_its_cursor(tmp_path):
+    """Three carriers start before each cut, so a valid cursor can precede the oldest frame."""
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        log, reader = mock.log, create_truncated_reader(mock.log, tmp_path / "other-gateway")
+        log.append(attachments=[encode_attachment(licences=[])])
+
+        def cut_log():
+            for index in range(3000):
+                log.append([1, 3, 5] + [9] * (index % 100 == 0))
+            truncate_log(log, reader, frame := log.end_frame - 500)
+            wait_until(lambda: get_when_available(client, "/v1/retention")["oldest_frame"] == frame)
+
+        mock.start_gateways(0)
+        cut_log()
+        cursors = {
+            path: get_when_available(client, path, limit=1)["next_cursor"]
+            for path in ("/v1/emissions", "/v1/alerts")
+        }
+        for expected_status in 200, 410:
+            for path, cursor in cursors.items():
+                assert client.get(path, params={"cursor": cursor}).status_code == expected_status
+            cut_log()
+
+
+def test_export_says_that_frames_await_recovery(tmp_path):
+    with MockCluster(tmp_path) as mock, create_client(mock.urls[0]) as client:
+        outage = ((mock.log.append().end_frame, mock.log.end_frame + 1),)
+        mock.log.append(status=Status.INSUFFICIENT, unrecovered=outage)
+        mock.start_gateways(0)
+        get_when_available(client, "/v1/occupancy")
+        for to_frame, expected in zip(*outage, (None, "true"), strict=True):
+            response = client.get(f"/v1/exports/csv?to_frame={to_frame}").raise_for_status()
+            assert response.headers.get("spectrum-awaits-recovery") == expected

@@ -7,6 +7,7 @@ from msgspec import Struct
 CLUSTER_ID_HEADER = "spectrum-cluster-id"
 CHANGE_ID_HEADER = "spectrum-change-id"
 CHANGE_SUBMITTED_HEADER = "spectrum-change-submitted"
+AWAITS_RECOVERY_HEADER = "spectrum-awaits-recovery"
 FROM_FRAME_HEADER = "spectrum-from-frame"
 """The response header that names a stream's first frame."""
 MAX_LIST_SIZE = 10_000

@@ -83,6 +83,9 @@ class Index:
         cause = self.problem or "it is catching up"
         raise UnavailableError(f"this gateway's index is {missing_count} frames short: {cause}")
 
+    def has_unrecovered(self, frames: range) -> bool:
+        return any(start < frames.stop and stop > frames.start for start, stop in self._unrecovered)
+
     def _awaits_recovery(self, end_frame: int) -> bool:
         return any(start < end_frame for start, _ in self._unrecovered)
 

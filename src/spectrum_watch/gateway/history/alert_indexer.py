@@ -18,6 +18,7 @@ from spectrum_watch.gateway.history.detector import Detector, Violation, create_
 from spectrum_watch.gateway.history.imported import ImportedAlert, RecordFacts
 from spectrum_watch.gateway.history.incidents.tracker import IncidentTracker
 from spectrum_watch.gateway.history.level_indexer import expire_sightings, index_levels
+from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.history.outage_replay import (
     ReplayContext,
     ReplayState,
@@ -165,12 +166,20 @@ class AlertIndexer:
 
     def _store_area_alerts(self, violations: list[Violation], others: list[Violation]) -> None:
         keys = set(map(get_live_key, others))
-        for violation in violations:
+        for violation in map(self._extend_to_emission, violations):
             key = get_live_key(violation)
             while key in keys:
                 key = key[0], key[1] + KEY_STEP
             keys.add(key)
             store_alert(self._database, key, violation)
+
+    def _extend_to_emission(self, violation: Violation) -> Violation:
+        """A coordinator that takes over, or follows an outage, does not know the start."""
+        licensing = load_licensing(self._database, self._reader.configuration.band, violation.frame)
+        start_frame = self._live.get_run_start(violation.first_channel)
+        if start_frame is None or not licensing or licensing.grouping_version < 2:
+            return violation
+        return violation._replace(start_frame=min(start_frame, violation.start_frame))
 
     def _import_alerts(self, violations: list[Violation], alerts: list[ImportedAlert]) -> None:
         """Store how `alerts` differ from the live detector's `violations`."""

@@ -72,8 +72,9 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     retention: api.RetentionSetting | None = None
     truncation: api.TruncationOrder | None = None
     grouping_version: int = 1
-    """Beside `licences`. From 2, a located part of a longer transmission is no hop. A table of
-    release 1.0.0 keeps 1, so that a rebuild issues the same incident ids as that release did."""
+    """Beside `licences`. From 2, a located part of a longer transmission is no hop, and an area
+    alert has its emission's start. A table of release 1.0.0 keeps 1, so that a rebuild issues the
+    same alerts and incident ids as that release did."""
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:

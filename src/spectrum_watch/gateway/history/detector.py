@@ -112,6 +112,10 @@ class Detector:
         checkpoint.repeats = self._repeat_filter.get_state(self.end_frame)
         return checkpoint.encode()
 
+    def get_run_start(self, channel: int) -> int | None:
+        run = self._tracker.runs.get(channel)
+        return run.start_frame if run else None
+
     def has_open_run(self, channel: int) -> bool:
         return channel in self._tracker.runs
 

@@ -30,7 +30,7 @@ from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap, decode_bitmap
 from spectrum_watch.protocol.records import FRAME_LIMIT, MapRecord
 
-CURSOR_PATTERN = r"^[0-9]{1,15}-[0-9]{1,7}(-[0-9]{1,15}-[0-9]{1,7})?$"
+CURSOR_PATTERN = r"^[0-9]{1,15}-[0-9]{1,7}(-[0-9]{1,15}-[0-9]{1,7}(-[0-9]{1,15})?)?$"
 
 _decode_emission = msgspec.msgpack.Decoder(Emission).decode
 
@@ -44,6 +44,8 @@ class EmissionCursor(NamedTuple):
     """The first log position whose recovered maps the previous page lacked, or 0 if none can."""
     moved_channel: int = 0
     """The moved emissions below this channel have been listed."""
+    oldest_frame: int = 0
+    """That of the log at the previous page, if `frame` was before it."""
 
 
 class Dependence(NamedTuple):
@@ -147,6 +149,7 @@ class EmissionSearch:
         position = read_position(database)
         assert position is not None
         self._end_frame, self._unrecovered = position.end_frame, position.unrecovered
+        self._oldest_frame = position.retention.cut.oldest_frame
         self.band = reader.configuration.band
         self._all_channels = range(self.band.channel_count)
         self.ongoing = merge_runs(read_state(database, FRAME_LIMIT).runs)
@@ -166,11 +169,14 @@ class EmissionSearch:
 
     def format_cursor(self, previous: EmissionCursor, key: Key) -> str:
         """Return the cursor of the page that starts with the emission at `key`."""
-        fields: tuple[int, ...] = key
+        cursor = EmissionCursor(*key)
         if key < previous[:2]:
-            fields = previous._replace(moved_channel=key[1])
+            cursor = previous._replace(moved_channel=key[1])
         elif self._unrecovered and self._unrecovered[0][0] <= key[0]:
-            fields = EmissionCursor(*key, self._end_frame)
+            cursor = EmissionCursor(*key, self._end_frame)
+        fields = cursor[: 4 if cursor.log_frame else 2]
+        if cursor.frame < self._oldest_frame:
+            fields = cursor._replace(oldest_frame=self._oldest_frame)
         return "-".join(map(str, fields))
 
     def check_selection(self, frames: range, channels: range) -> Dependence:

@@ -6,6 +6,7 @@ from fastapi import APIRouter, Query, Response
 from pydantic import Field
 
 from spectrum_watch.api import ExportFormat
+from spectrum_watch.api.common import AWAITS_RECOVERY_HEADER
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.access import CurrentGateway
 from spectrum_watch.gateway.evidence import generate_evidence
@@ -53,6 +54,8 @@ async def export_maps(
     media_type, extension = FILE_TYPES[export_format]
     file_name = f"maps-{frames.start}-{frames.stop}.{extension}"
     headers = {"content-disposition": f'attachment; filename="{file_name}"'}
+    if query.recovered and gateway.index.has_unrecovered(frames):
+        headers[AWAITS_RECOVERY_HEADER] = "true"
     exporter, log_end = gateway.exporter, gateway.index.get_log_end()
     if export_format == "evidence":
         chunks = exporter.generate_bundle(RequestJob(generate_evidence, log_end), author, frames)

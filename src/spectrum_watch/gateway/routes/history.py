@@ -161,7 +161,7 @@ async def get_emissions(
     channels = query.get_channels(gateway.log.configuration.band)
     cursor = emissions.parse_cursor(query.cursor) if query.cursor else None
     if cursor:
-        await _wait_for_cursor(gateway, cursor.frame)
+        await _wait_for_cursor(gateway, query, max(cursor.frame, cursor.oldest_frame))
     frames, stale_s = await select_frames(gateway, query)
     min_frame_count = count_frames(gateway, query.min_duration_s)
     arguments = frames, channels, min_frame_count, cursor, query.limit, stale_s
@@ -231,17 +231,22 @@ async def get_alerts(
     """List the alerts whose `frame` or `log_frame` is in an interval."""
     cursor = parse_key(query.cursor) if query.cursor else None
     if cursor:
-        await _wait_for_cursor(gateway, cursor[0])
+        await _wait_for_cursor(gateway, query, cursor[0])
     frames, stale_s = await select_frames(gateway, query)
     is_open_ended = frames.stop < query.get_frames(gateway.log.configuration.band).stop
     arguments = frames, cursor, query.limit, stale_s, query.get_origin_query(), is_open_ended
     return await run_query(gateway, frames.stop, alerts.read_alerts, *arguments)
 
 
-async def _wait_for_cursor(gateway: Gateway, frame: int) -> None:
-    """A gateway that is behind the one that issued a cursor would end the list early."""
+async def _wait_for_cursor(gateway: Gateway, query: IntervalParameters, frame: int) -> None:
+    """A gateway that is behind the one that issued a cursor would end the list early.
+
+    An interval without a start would skip the items that a cut has removed since.
+    """
     refuse_future(gateway.log, frame)
     await gateway.index.wait_for_end(frame + 1)
+    if query.from_frame is None and query.from_time is None:
+        await gateway.log.require_frame(frame)
 
 
 @router.get("/v1/alerts/stream", responses=describe_responses(api.Alert, EVENT_STREAM))
