@@ -44,6 +44,19 @@ def test_saved_forms_give_the_same_licence(text):
     assert licences == [Licence("007", "Café", 1805e6, 1805.2e6, START, END)]
 
 
+def test_licence_with_the_id_total_is_not_dropped():
+    text = "id,holder,low MHz,high MHz\nTotal,Total Energies,1,2\nTotal,1 licence,,"
+    assert parse_licences(text.encode()) == [Licence("Total", "Total Energies", 1e6, 2e6)]
+
+
+@pytest.mark.parametrize("designator", ["20MG7W", "11K0F3E 12K50F3E"])
+def test_malformed_designator_is_refused_unless_the_row_has_a_bandwidth(designator):
+    header = "id,f MHz,bandwidth kHz,emission\n"
+    assert parse_licences(f"{header}A,100,25,{designator}\nB,200,,F3E\n".encode())
+    with pytest.raises(InputError, match=r"line 2.*three digits"):
+        parse_licences(f"{header}A,100,,{designator}\n".encode())
+
+
 def test_holder_called_total_is_a_licence():
     text = "holder,id,low MHz,high MHz,status,expiry\nTotal,A,1,2,Active,2027-12-31\nTotal,,1,2"
     assert parse_licences(text.encode()) == [Licence("A", "Total", 1e6, 2e6, None, END)]

@@ -5,7 +5,7 @@ them, and where they do not, the cell is refused.
 """
 
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import UTC, date, datetime, time, timedelta
 from typing import NamedTuple, TypeVar
 
@@ -137,15 +137,26 @@ def parse_degrees(hemispheres: str, maximum: float, cell: Cell) -> float:
 
 def parse_designator(cell: Cell) -> float | None:
     """Return the widest bandwidth in Hz among ITU emission designators such as `12K5G7W`."""
-    matches = map(_DESIGNATOR.fullmatch, re.split(r"[^\w.-]+", cell.text.upper()))
     return max(
         (
             float(f"0{match[1]}.{match[3]}e{3 * 'HKMG'.index(match[2])}")
-            for match in matches
-            if match and len(match[1] + match[3]) == 3
+            for match in _match_designators(cell.text)
+            if len(match[1] + match[3]) == 3
         ),
         default=None,
     )
+
+
+def has_malformed_designator(text: str) -> bool:
+    """Return whether a designator's bandwidth has not three digits, as in `20MG7W`."""
+    return any(
+        match[1] and len(match[1] + match[3]) != 3 and match.end() > match.end(3)
+        for match in _match_designators(text)
+    )
+
+
+def _match_designators(text: str) -> Iterator[re.Match[str]]:
+    return filter(None, map(_DESIGNATOR.fullmatch, re.split(r"[^\w.-]+", text.upper())))
 
 
 def _resolve_readings(

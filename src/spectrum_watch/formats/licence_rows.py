@@ -176,7 +176,12 @@ class RegisterTable:
             texts = list(map(_normalize_text, row))
             return any(texts[1:]) and texts != header
         # A row with an id of its own is a licence, even if its holder is called "Total".
-        return not (_TOTAL.fullmatch(first) and self._get_id(row) in ("", first))
+        if not (_TOTAL.fullmatch(first) and self._get_id(row) in ("", first)):
+            return True
+        # So is one with the id "Total", a named holder and a frequency.
+        holder = self.columns.fields.get("holder")
+        has_name = holder and holder.position and any(map(str.isalpha, row[holder.position]))
+        return bool(has_name) and not self._is_title(row)
 
     def _get_id(self, row: list[str]) -> str:
         column = self.columns.fields.get("id")

@@ -231,7 +231,13 @@ def _read_centres(
 ) -> Iterator[Edges | None]:
     designated_hz = table.parse_column(group.get("designator"), cells.parse_designator)
     widths_hz = frequencies[group["bandwidth"]] if "bandwidth" in group else designated_hz
+    designators = table.list_cells(group.get("designator"))
+    malformed = {cell.text for cell in designators if cells.has_malformed_designator(cell.text)}
     for index, centre_hz in enumerate(frequencies[group["centre"]]):
+        has_bandwidth = "bandwidth" in group and widths_hz[index]
+        if malformed and not has_bandwidth and table.texts[group["designator"]][index] in malformed:
+            problem = "needs a bandwidth of three digits and a letter, as in 20M0G7W"
+            raise table.create_error(group["designator"], index, problem)
         width_hz = widths_hz[index] or designated_hz[index]
         if not centre_hz:  # Registers write 0 for the absent half of a pair.
             yield None
