@@ -42,8 +42,9 @@ class Index:
         self.problem: str | None = None
         self.site_data = b""
         """The stored `SiteHistory`, from when the index last reached the log's end."""
+        self.site_end_frame = 0
         self.retention = RetentionState()
-        """As of the same moment."""
+        """Both as of the same moment."""
         self.recent_alerts: dict[Key, tuple[bytes, Key]] = {}
         """By cursor, events and the cursor after them. They can be ahead of `end_frame`."""
         self.changed = Signal()
@@ -154,8 +155,9 @@ class Index:
                         self._add_alerts(*progress)
                         continue
                     self.end_frame, self._unrecovered, site_data, retention = progress
-                    self.retention = retention if site_data else self.retention
-                    self.site_data = site_data or self.site_data
+                    if site_data:
+                        self.site_data, self.site_end_frame = site_data, self.end_frame
+                        self.retention = retention
                     # The first item is the stored position, which even a full disk can supply.
                     if has_written or self.end_frame >= self._log.follower.saved_end_frame:
                         self.problem = None
