@@ -15,6 +15,7 @@ import httpx
 import typer
 
 from spectrum_watch.api import ClusterStatus, ExportFormat
+from spectrum_watch.api.common import AWAITS_RECOVERY_HEADER
 from spectrum_watch.cli import parsing, queries
 from spectrum_watch.cli.options import JsonOption, error_console, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S, ToOption, inject_subscriber
@@ -99,6 +100,8 @@ def _download(subscriber: Subscriber, path: str, interval: dict[str, object]) ->
     size, digest, causes = 0, hashlib.sha256(), list[str]()
     for _ in chain([None], subscriber.rotate_gateways()):
         response = subscriber.open_response("GET", path, interval, timeout_s=QUERY_TIMEOUT_S)
+        if AWAITS_RECOVERY_HEADER in response.headers and not size:
+            print("Some frames await recovery, so a later export can differ.", file=sys.stderr)
         with closing(response):
             try:
                 for chunk in _skip_prefix(response.iter_bytes(), size, digest.digest()):
