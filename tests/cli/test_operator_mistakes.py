@@ -1,6 +1,7 @@
 """Mistakes that would stop the maps or lock the operator out. A mock replaces the gateways."""
 
 import shutil
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import msgspec
@@ -128,6 +129,19 @@ def test_last_gateway_with_a_valid_key_stays(directory, gateway):
     certificates.revoke_keys(["gateway-1"], directory)
     with pytest.raises(InputError, match="0 of 2 gateways"):
         servers.remove_servers(["gateway-0"], directory)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_missing_link_to_a_revoked_aggregator_blocks_no_revocation(
+    directory, gateway, monkeypatch, is_revoked
+):
+    servers.add_server(servers.AddedRole.AGGREGATOR, "127.0.0.1", None, directory)
+    if is_revoked:
+        certificates.revoke_keys(["aggregator-0"], directory)
+    report = SimpleNamespace(id=0, state="offline", problem="no link to aggregator-0: refused")
+    monkeypatch.setattr(Subscriber, "get_fleet", lambda _: SimpleNamespace(receivers=[report]))
+    with nullcontext() if is_revoked else pytest.raises(InputError, match="may need that"):
+        certificates.revoke_keys(["aggregator-1"], directory)
 
 
 def test_last_serving_gateway_keeps_its_key(directory, gateway):

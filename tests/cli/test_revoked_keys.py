@@ -9,7 +9,7 @@ import pytest
 
 from spectrum_watch.api import SettingReport
 from spectrum_watch.cli import certificates as commands
-from spectrum_watch.cli import options, settings
+from spectrum_watch.cli import options, servers, settings
 from spectrum_watch.cli.cluster import provision_receivers
 from spectrum_watch.client.errors import GatewayUnavailableError
 from spectrum_watch.cluster import authority, certificates
@@ -104,6 +104,13 @@ def test_renewal_in_a_restored_directory_certifies_no_revoked_key(model, is_serv
     renewed = Signer(path)
     has_same_key = renewed.compute_mac(b"") == stolen.compute_mac(b"")
     assert renewed.certificate == stolen.certificate or not has_same_key
+
+
+def test_reissued_gateway_certificate_names_the_host_in_force(model):
+    restored, name = model.copy_original("restored"), str(ISOLATED_GATEWAY)
+    servers.move_servers([name], "new.example", None, model.original.directory, force=True)
+    commands.certify_nodes(restored.directory, [name], force=True)
+    assert b"new.example" in Signer(restored.get_certificate_path(ISOLATED_GATEWAY)).certificate
 
 
 def test_directory_issues_nothing_under_an_authority_that_another_has_replaced(model):

@@ -1,0 +1,12 @@
+# Smaller faults of the access commands
+
+**Found by** an independent tester (a model), as leads, mostly from reading.
+
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| A full token table refused a revocation | A revoked entry is 18 bytes longer, and a version has 128 KiB | Such a version holds only its changes, and nodes keep the previous one | `test_full_token_table_blocks_no_revocation` |
+| With a clock days off, `revoke` missed a certificate or blocked its successor | A revocation is a time | The command refuses if its clock is an hour from the gateway's | `test_revocation_is_refused_under_a_wrong_clock` |
+| A directory issued certificates under an authority that another had replaced | `certify` read only its own files | It fetches the settings, and refuses | `test_directory_issues_nothing_under_an_authority_that_another_has_replaced` |
+| `certify gateway-N` in a restored directory named the former host | It used the configuration from before the fetch | It uses the fetched one | `test_reissued_gateway_certificate_names_the_host_in_force` |
+| `status` listed no problem for a revoked or absent radio | Only receivers' own reports counted | It lists the latest map's `radio_silent` receivers | `test_silent_radio_is_a_problem` |
+| `provision` took no token | | `--token` | `test_provision_takes_a_token` |
