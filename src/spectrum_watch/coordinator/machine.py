@@ -136,7 +136,8 @@ class Coordinator(StateMachine):
             self._clocks.add_reading(peer, message.clock, now)
         elif type(message) is ClockProbe:
             if (cluster_time := self._proposer.get_cluster_time(now)) is not None:
-                self.send(peer, ClockReply(message, round(1000 * cluster_time)))
+                is_disputed = self._is_time_disputed(cluster_time, now)
+                self.send(peer, ClockReply(message, round(1000 * cluster_time), is_disputed))
         elif type(message) is LevelSummary:
             self._levels.handle_summary(peer, message)
         elif type(message) is Segment:
@@ -188,6 +189,12 @@ class Coordinator(StateMachine):
         if self._pending:
             return now
         return min(deadline, self._tick_time) if self._scheduler else deadline
+
+    def _is_time_disputed(self, cluster_time: float, now: float) -> bool:
+        """Return whether half of the other nodes' clocks are ahead of the holders'."""
+        reading = self._clocks.compute_reading(now)
+        tolerance_s = self._configuration.timing.clock_tolerance_ms / 1000
+        return reading is not None and reading.unix_time > cluster_time + tolerance_s
 
     def _get_min_time(self, now: float) -> float | None:
         """Return a time that both the holders' clocks and half of the other nodes' have reached."""

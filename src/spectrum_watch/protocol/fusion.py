@@ -252,6 +252,8 @@ class ClockReply(Message, frozen=True, tag=29):
 
     probe: ClockProbe
     clock_time_ms: Number
+    is_disputed: bool = False
+    """Half of the other nodes' clocks are ahead of it, so it shows no stored frame to be early."""
 
 
 CoordinatorToAggregator = ClockReply | Poll | LevelQuery | OpenFrames

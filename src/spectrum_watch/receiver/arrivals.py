@@ -50,8 +50,8 @@ class Arrivals:
         disputed: FrameSet,
     ) -> None:
         self.disputed = disputed
-        """The cluster's clock proved these frames, and then stepped back to before them. It was
-        wrong at one of the two times, so they are neither proven nor early."""
+        """Frames that were ahead of a cluster's clock that may be wrong: it had proven them before,
+        or half of the nodes' clocks were ahead of it. They are neither proven nor early."""
         self._frame_period_s, self._find_stored_span = frame_period_s, find_stored_span
         self._max_burst_count = 2 * (math.floor(2 * RESOLUTION_S / frame_period_s) + 1)
         """A backlog passes an offset twice if it stalls there, with at most this many frames."""
@@ -126,7 +126,9 @@ class Arrivals:
         """Return whether a probe could show a run to be early."""
         return any(self._is_leading(run, max_offset_s, now) for run in self.runs)
 
-    def mark_early_runs(self, max_offset_s: float, probed_at: float, now: float) -> bool:
+    def mark_early_runs(
+        self, max_offset_s: float, probed_at: float, now: float, is_clock_disputed: bool
+    ) -> bool:
         """Return whether any is new. A probe that was sent at `probed_at` gave `max_offset_s`.
 
         `prove_runs` still proves such a run if the cluster's clock was behind, and is corrected.
@@ -134,12 +136,14 @@ class Arrivals:
         runs: list[Run] = []
         future_frame = math.floor((now + max_offset_s) / self._frame_period_s) + 1
         for run in self.runs:
-            if run.measured_at <= probed_at and self._is_leading(run, max_offset_s, now):
+            if run.measured_at > probed_at or not self._is_leading(run, max_offset_s, now):
+                runs.append(run)
+            elif is_clock_disputed:
+                self.disputed.add_range(run.first_frame, run.end_frame)
+            else:
                 frame = min(run.step_frame, future_frame)
                 head, tail = _split_run(run, frame, frame)
                 runs += Run(head.first_frame, head.end_frame), tail._replace(is_early=True)
-            else:
-                runs.append(run)
         if is_changed := runs != self.runs:
             self._set_runs(runs)
         return is_changed

@@ -101,7 +101,7 @@ class ClockCheck:
         self._deferred, self._resend = [], _Resend(self._frame_period_s)
 
     def observe_reply(self, reply: ClockReply, now: float) -> bool:
-        """Return whether it shows stored measurements to be early."""
+        """Return whether it shows stored measurements to be ahead of the cluster's clock."""
         if (sent_at := reply.probe.sent_at) > now:  # The probe is from before a reboot.
             return False
         self._clock.observe_reply(reply.clock_time_ms / 1000, sent_at, now)
@@ -112,7 +112,7 @@ class ClockCheck:
             else item
             for item in self._deferred
         ]
-        return self._arrivals.mark_early_runs(max_offset_s, sent_at, now)
+        return self._arrivals.mark_early_runs(max_offset_s, sent_at, now, reply.is_disputed)
 
     def observe_proven_frames(self, first_frame: int, end_frame: int, offset_s: float) -> None:
         """`offset_s` is these frames' largest."""
