@@ -6,6 +6,7 @@ The commands, the directories and the nodes' stores are real. The links and the 
 import shutil
 import time
 from contextlib import suppress
+from functools import partial
 from random import Random
 from types import SimpleNamespace
 
@@ -268,4 +269,28 @@ def test_revoked_token_in_a_gateways_file_outlasts_its_expiry(model, capsys, mon
     unix_time = time.time() + 7200
     monkeypatch.setattr(time, "time", lambda: unix_time)
     create_token(model.original, "other", capsys)
+    assert not model.is_accepted(GATEWAY, token)
+
+
+@pytest.mark.parametrize("saved_count", [0, 1])
+def test_revocation_during_a_retirement_outlasts_the_old_authority(
+    model, capsys, monkeypatch, saved_count
+):
+    """The other directory signs with the old authority, after `saved_count` of the new versions."""
+    original, token = model.original, create_token(model.original, "leaked", capsys)
+    certificates.add_authority(original.directory)
+    for machine in model.machines.values():
+        shutil.copy(original.authority_path, machine.authority_path)
+    other = model.copy_original("other")
+    monkeypatch.setattr(certificates, "_list_pending_nodes", lambda _: [])
+    monkeypatch.setattr(certificates, "check_availability", lambda *_: None)
+    revoke_token = partial(tokens.revoke_token, "leaked", other.directory)
+    model.concurrent_command = (
+        partial(setattr, model, "concurrent_command", revoke_token) if saved_count else revoke_token
+    )
+    certificates.retire_authority(original.directory)
+    shutil.copy(original.authority_path, model.machines[GATEWAY].authority_path)
+    model.machines[GATEWAY].get_token_path("read").write_text(token)
+    model.restart_node(GATEWAY)
+    assert len(model.stores[GATEWAY].trust.authorities) == 1
     assert not model.is_accepted(GATEWAY, token)

@@ -10,13 +10,15 @@ import pytest
 from spectrum_watch.api import SettingReport
 from spectrum_watch.cli import certificates as commands
 from spectrum_watch.cli import options, servers, settings
-from spectrum_watch.cli.cluster import provision_receivers
+from spectrum_watch.cli.backup_source import fetch_saved_end
+from spectrum_watch.cli.cluster import package_machine, provision_receivers
 from spectrum_watch.client.errors import GatewayUnavailableError
 from spectrum_watch.cluster import authority, certificates
-from spectrum_watch.cluster.settings import sign_all_settings
+from spectrum_watch.cluster.settings import sign_all_settings, sign_settings
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.settings import FILE_NAME
+from spectrum_watch.protocol.servers import ServerLists
+from spectrum_watch.protocol.settings import FILE_NAME, SERVERS
 from spectrum_watch.signatures import Signer
 from tests.cli.test_revocation_properties import GATEWAY, ISOLATED_GATEWAY, ModelCluster
 from tests.gateway.mock_cluster import READ_TOKEN, MockCluster
@@ -82,6 +84,41 @@ def test_command_refuses_a_retired_authority_but_not_a_newer_one(mock, tmp_path,
     )
     with options.create_subscriber(cluster.directory, mock.urls[:1], None, None) as client, refusal:
         assert client.get_status().gateway == 0
+
+
+def test_server_finds_the_gateways_that_moved_after_it_was_packaged(mock, tmp_path):
+    original, server = (copy_cluster(mock.cluster, tmp_path / name) for name in ("a", "b"))
+    path, port = server.directory / "cluster.toml", original.configuration.gateways[0].port
+    path.write_text(path.read_text().replace(f"port = {port}", "port = 2"))
+    server = Cluster.load(server.directory)
+    before = ServerLists.from_configuration(server.configuration, None)
+    sign_settings(
+        original, {SERVERS: ServerLists.from_configuration(original.configuration, before)}, ""
+    )
+    (data_directory := server.get_data_directory(NodeId(Role.HOLDER, 1))).mkdir(parents=True)
+    shutil.copy(original.directory / FILE_NAME, data_directory)
+    assert fetch_saved_end(server, None).frame == mock.log.end_frame
+    with options.create_subscriber(server.directory, None, None, None) as subscriber:
+        assert subscriber.get_status().gateway == 0
+
+
+@pytest.mark.parametrize("has_history", [True, False])
+def test_replaced_authority_stays_in_the_file_that_verifies_evidence(model, has_history):
+    cluster, path = model.original, authority.get_history_path(model.original)
+    old = cluster.authority_path.read_bytes()
+    if not has_history:
+        path.unlink()
+        commands.certify_nodes(cluster.directory)
+    for item in cluster.directory.glob("tls/authority.*"):
+        item.unlink()
+    commands.certify_nodes(cluster.directory)
+    assert path.read_bytes() == old + cluster.authority_path.read_bytes()
+
+
+def test_package_names_a_revoked_key(model, tmp_path, capsys):
+    commands.revoke_nodes(model.original, [NodeId(Role.RECEIVER, 0)], force=True)
+    package_machine(model.original.directory, tmp_path / "site.tar", ["receiver-0", "receiver-1"])
+    assert "warning: receiver 0 cannot connect" in capsys.readouterr().err
 
 
 def test_provision_takes_a_token(mock, tmp_path):

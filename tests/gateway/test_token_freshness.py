@@ -139,6 +139,14 @@ def test_setting_is_refused_if_another_precedes_it_in_the_log(mock, monkeypatch)
     assert held[0].is_setting and not mock.coordinator.changes
 
 
+def test_repeated_setting_is_saved_once(mock):
+    mock.start_gateways(0, 1)
+    content = msgspec.json.encode(sign_revocation(mock, OTHER_TOKEN))
+    for number in 0, 1, 0:
+        assert send_request(mock, "/v1/settings", gateway_number=number, content=content) == 200
+    assert len(mock.coordinator.changes) == 1
+
+
 def test_every_logged_revocation_returns_after_all_nodes_have_lost_their_files(mock):
     for token in ADMIN_TOKEN, OTHER_TOKEN:  # Release 1.0.0 could save both as version 1.
         mock.log.append(attachments=[encode_attachment(setting=sign_revocation(mock, token))])

@@ -10,3 +10,4 @@
 | `certify gateway-N` in a restored directory named the former host | It used the configuration from before the fetch | It uses the fetched one | `test_reissued_gateway_certificate_names_the_host_in_force` |
 | `status` listed no problem for a revoked or absent radio | Only receivers' own reports counted | It lists the latest map's `radio_silent` receivers | `test_silent_radio_is_a_problem` |
 | `provision` took no token | | `--token` | `test_provision_takes_a_token` |
+| `package` shipped a revoked key silently | | A warning | `test_package_names_a_revoked_key` |

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from spectrum_watch.cli.options import create_subscriber
 from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.cluster.access import apply_known_servers, list_api_urls
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.follower import STATUS_TIMEOUT_S
@@ -106,7 +107,7 @@ def fetch_saved_end(cluster: Cluster, token: str | None) -> Position:
     # A serving gateway's end answers a query that is at most this old, so one sent after this call.
     time.sleep(STATUS_TIMEOUT_S)
     causes = []
-    for url in cluster.get_api_urls():
+    for url in list_api_urls(apply_known_servers(cluster)):
         try:
             with create_subscriber(
                 cluster.directory, [url], token, None, retry_timeout_s=GATEWAY_TIMEOUT_S

@@ -180,6 +180,7 @@ def package_machine(
     host: Annotated[str | None, typer.Option(help="Include this machine's nodes.")] = None,
 ) -> None:
     """Archive one machine's configuration, keys and tokens. A receiver includes its radio."""
+    from spectrum_watch.cluster.certificates import list_revoked_nodes
     from spectrum_watch.cluster.packaging import write_package
 
     cluster = Cluster.load(directory)
@@ -195,6 +196,12 @@ def package_machine(
         raise InputError("name the machine's nodes, or pass its --host")
     write_package(cluster, nodes, path)
     console.print(f"Wrote {path} for {format_nodes(nodes)}. It holds secrets.", soft_wrap=True)
+    if revoked := list_revoked_nodes(cluster, nodes):
+        error_console.print(
+            f"warning: {format_nodes(revoked)} cannot connect with a revoked key; "
+            "`spectrum-watch certify` with a node's name issues another",
+            soft_wrap=True,
+        )
 
 
 def start_cluster(

@@ -1,11 +1,11 @@
 """Options and helpers that several commands share."""
 
 import math
-import os
 import re
 import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -15,7 +15,7 @@ from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 
 from spectrum_watch.client.subscriber import Subscriber
-from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster, Role
+from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.settings import FILE_NAME
 
@@ -97,15 +97,14 @@ def create_subscriber(
     if directory is not None:
         cluster = Cluster.load(directory)
         cluster_id = None if urls else cluster.configuration.cluster_id
-        if _has_settings(cluster):  # The import is slow, and otherwise changes nothing.
-            from spectrum_watch.cluster.access import (
-                create_gateway_socket_class,
-                list_api_urls,
-                select_token,
-            )
+        if _has_settings(directory):  # The import is slow, and otherwise changes nothing.
+            from spectrum_watch.cluster import access as known
 
-            urls, token = urls or list_api_urls(cluster), token or select_token(cluster, access)
-            socket_class = create_gateway_socket_class(cluster, has_own_authority=not authority)
+            urls = urls or known.list_api_urls(known.apply_known_servers(cluster))
+            token = token or known.select_token(cluster, access)
+            socket_class = known.create_gateway_socket_class(
+                cluster, has_own_authority=not authority
+            )
         urls, token = urls or cluster.get_api_urls(), token or cluster.read_token(access)
         authority = authority or (cluster.authority_path if cluster.configuration.tls else None)
     if not urls:
@@ -120,11 +119,8 @@ def create_subscriber(
     )
 
 
-def _has_settings(cluster: Cluster) -> bool:
-    servers = cluster.configuration.list_nodes(Role.GATEWAY, Role.COORDINATOR, Role.HOLDER)
-    directories = cluster.directory, *map(cluster.get_data_directory, servers)
-    # `Path.exists` raises for a directory that only the service's user may read.
-    return any(os.path.exists(item / FILE_NAME) for item in directories)  # noqa: PTH110
+def _has_settings(directory: Path) -> bool:
+    return any(chain(directory.glob(FILE_NAME), directory.glob(f"data/*/{FILE_NAME}")))
 
 
 def count_frames(duration_s: float, band: Band) -> int:

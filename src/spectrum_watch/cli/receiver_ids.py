@@ -4,7 +4,7 @@ from pathlib import Path
 
 from spectrum_watch.cli.options import create_subscriber
 from spectrum_watch.client.subscriber import GatewayUnavailableError
-from spectrum_watch.cluster.access import list_api_urls
+from spectrum_watch.cluster.access import apply_known_servers, list_api_urls
 from spectrum_watch.configuration import Cluster, Role
 from spectrum_watch.errors import InputError
 
@@ -18,7 +18,7 @@ def check_receiver_count(
     Without `is_offline`, every gateway must answer, or one that has the current log's sites.
     """
     known_count, has_log_sites, failures = 0, False, []
-    for url in list_api_urls(Cluster.load(directory)):
+    for url in list_api_urls(apply_known_servers(Cluster.load(directory))):
         try:
             with create_subscriber(
                 directory, [url], token, None, retry_timeout_s=0 if is_offline else 2

@@ -11,7 +11,7 @@ from spectrum_watch.api import CHANGE_ID_HEADER, SavedChange, SettingReport
 from spectrum_watch.cli.options import ClusterArgument, TokenOption, console, error_console
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster import access, membership, settings
-from spectrum_watch.cluster.authority import load_current_authority
+from spectrum_watch.cluster.authority import load_current_authority, record_authorities
 from spectrum_watch.cluster.files import lock_configuration
 from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.errors import InputError
@@ -72,17 +72,17 @@ class Publisher:
         return self.report is not None and self.report.settings != previous
 
     def publish_settings(self, *, repeats: bool = False) -> SavedChange | None:
-        """Save the directory's settings that are not in force, or all. Return the last change.
+        """Save the directory's settings that are not in force, or all. Return the latest change.
 
         If another directory's change comes first, a merged version is signed and saved instead.
         """
-        change, discarded_count = None, len(self.discarded)
+        changes, discarded_count = [], len(self.discarded)
         pending = self._list_unpublished([] if repeats else self.list_in_force())
         for _ in range(MAX_ATTEMPT_COUNT):
             saved, failed = [], {}
             for setting in pending:  # One that fails must not hold back a revocation.
                 try:
-                    change = self._save_setting(setting)
+                    changes.append(self._save_setting(setting))
                     saved.append(setting)
                 except (GatewayUnavailableError, InputError) as error:
                     failed[setting] = error
@@ -99,7 +99,7 @@ class Publisher:
         else:
             raise self._create_error(pending[-1], "other directories keep changing the settings")
         self.require_no_discard(discarded_count)
-        return change
+        return max(changes, key=lambda change: change.frame, default=None)
 
     def require_no_discard(self, start_index: int = 0) -> None:
         if descriptions := [item.description for item in self.discarded[start_index:]]:
@@ -153,6 +153,7 @@ def open_publisher(
     """Lock the cluster directory, and bring its settings and its lists of servers up to date."""
     load_current_authority(cluster)  # Fails on any machine but the administrator's.
     with lock_configuration(cluster.directory):
+        record_authorities(cluster)
         publisher = Publisher(cluster, token, excluded)
         with publisher.subscriber:
             publisher.fetch_settings()

@@ -1,5 +1,6 @@
 """Selects a command's gateways and token by the cluster directory's signed settings."""
 
+import heapq
 import ssl
 import time
 from collections.abc import Collection
@@ -12,10 +13,15 @@ from spectrum_watch.cluster.certificates import list_revoked_nodes
 from spectrum_watch.cluster.settings import read_setting, read_setting_set
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.settings import FILE_NAME, TOKENS, TRUST, Trust
+from spectrum_watch.protocol.servers import ServerLists
+from spectrum_watch.protocol.setting_set import SettingSet
+from spectrum_watch.protocol.settings import FILE_NAME, SERVERS, TOKENS, Trust
 from spectrum_watch.tokens import hash_token
 from spectrum_watch.transport.settings import is_authentic, read_setting_file
 from spectrum_watch.transport.tls import create_socket_class
+
+MAX_NODE_FILE_COUNT = 16
+"""A machine can run hundreds of nodes. Those that wrote last have the newest settings."""
 
 
 def list_api_urls(cluster: Cluster, excluded: Collection[NodeId] = ()) -> list[str]:
@@ -32,19 +38,31 @@ def list_api_urls(cluster: Cluster, excluded: Collection[NodeId] = ()) -> list[s
     return list(urls.values())
 
 
-def read_known_trust(cluster: Cluster) -> Trust:
-    """Merge the directory's `TRUST` with the newer copies of the servers on this machine.
-
-    The authorities are those of `tls/authority.crt` if that has a newer one than the settings.
-    """
-    settings = read_setting_set(cluster)
-    for node in cluster.configuration.list_nodes(Role.GATEWAY, Role.COORDINATOR, Role.HOLDER):
+def read_known_settings(cluster: Cluster) -> SettingSet:
+    """Merge the directory's settings with the newer copies of the nodes that run from it."""
+    settings, times = read_setting_set(cluster), {}
+    for path in cluster.directory.glob(f"data/*/{FILE_NAME}"):
+        with suppress(OSError):
+            times[path] = path.stat().st_mtime
+    for path in heapq.nlargest(MAX_NODE_FILE_COUNT, times, key=times.__getitem__):
         with suppress(InputError):  # Such as a file that only the service's user may read.
-            for setting in read_setting_file(cluster.get_data_directory(node) / FILE_NAME):
-                is_new = setting.name == TRUST and setting not in settings
-                if is_new and is_authentic(cluster, setting, settings.get_trust()):
+            for setting in read_setting_file(path):
+                if setting not in settings and is_authentic(cluster, setting, settings.get_trust()):
                     settings.add_setting(setting, time.time())
-    trust, listed = settings.get_trust(), read_listed_authorities(cluster)
+    return settings
+
+
+def apply_known_servers(cluster: Cluster) -> Cluster:
+    """Return `cluster` with the changes of the servers since its `cluster.toml` was packaged."""
+    if lists := read_known_settings(cluster).get_value(SERVERS, ServerLists):
+        with suppress(InputError):  # A node logs such a conflict, and keeps the file's lists too.
+            return Cluster(cluster.directory, lists.update_configuration(cluster.configuration))
+    return cluster
+
+
+def read_known_trust(cluster: Cluster) -> Trust:
+    """The authorities are those of `tls/authority.crt` if that has one that is newer."""
+    trust, listed = read_known_settings(cluster).get_trust(), read_listed_authorities(cluster)
     is_current = not listed or listed[-1] in trust.authorities
     return trust if is_current else Trust(trust.revoked_before, listed)
 

@@ -42,8 +42,14 @@ def has_authority_key(cluster: Cluster) -> bool:
 
 
 def get_history_path(cluster: Cluster) -> Path:
-    """Return the file that has every authority since the first rotation, to verify old evidence."""
+    """Return the file that has every authority, to verify old evidence."""
     return cluster.authority_path.with_name("evidence-authorities.crt")
+
+
+def record_authorities(cluster: Cluster) -> None:
+    """Create the history that a directory of 1.0.0 lacks before its first rotation."""
+    if not get_history_path(cluster).exists():
+        _append_certificates(get_history_path(cluster), _read_certificates(cluster.authority_path))
 
 
 def read_listed_authorities(cluster: Cluster) -> tuple[bytes, ...]:
@@ -54,8 +60,7 @@ def read_listed_authorities(cluster: Cluster) -> tuple[bytes, ...]:
 
 def create_authority(cluster: Cluster) -> None:
     issuer = _generate_authority(cluster)
-    if get_history_path(cluster).exists():
-        _append_certificates(get_history_path(cluster), [issuer.certificate])
+    _append_certificates(get_history_path(cluster), [issuer.certificate])
     write_file(_get_key_path(cluster), encode_key(issuer.key), private=True)
     write_file(cluster.authority_path, encode_certificate(issuer.certificate))
 

@@ -52,6 +52,7 @@ def issue_certificates(
         if settings.read_settings(cluster):
             settings.sign_all_settings(cluster, (), "replace the authority")
     issuer, trust = authority.load_certificate_issuer(cluster), settings.read_trust(cluster)
+    authority.record_authorities(cluster)
     if trust.authorities and issuer.encode_der() not in trust.authorities:
         raise InputError(
             f"the nodes do not trust the authority of {cluster.directory}; use the directory that "
@@ -166,8 +167,8 @@ def check_authority_expiry(cluster: Cluster) -> None:
         remedy = (
             "start its rotation with `spectrum-watch authority add`"
             if cluster.configuration.tls and expiry > datetime.now(UTC)
-            else f"keep a copy of {cluster.authority_path}, delete tls/authority.*, run `certify` "
-            "again, and restart all nodes together"
+            else "delete tls/authority.*, run `certify` again, restart all nodes together, and run "
+            "`publish`"
         )
         raise InputError(
             f"the authority expires on {expiry.date()}, and every certificate with it; {remedy}"

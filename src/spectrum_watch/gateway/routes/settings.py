@@ -14,11 +14,10 @@ from spectrum_watch.gateway.access import (
     check_token_again,
     has_valid_token,
 )
-from spectrum_watch.gateway.change_requests import ChangeRequest
+from spectrum_watch.gateway.change_requests import ChangeRequest, find_indexed_change
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.gateway import Gateway
 from spectrum_watch.gateway.history.changes import encode_attachment
-from spectrum_watch.gateway.log import MapLog
 from spectrum_watch.gateway.routes.parameters import read_json, refuse_parameters
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.protocol.settings import MAX_VALUE_BYTES, TOKENS, SignedSetting
@@ -49,7 +48,7 @@ async def change_setting(gateway: CurrentGateway, request: Request, author: Toke
     log.settings.check_setting(setting)
     request.state.is_submitted = True
     try:
-        frame = await _save_setting(log, request, setting, author)
+        frame = await _save_setting(gateway, request, setting, author)
     except UnavailableError as error:  # The key that it revokes may be why the log has stopped.
         log.apply_setting(setting)
         raise UnavailableError(f"sent to this gateway's peers, but not logged: {error}") from None
@@ -60,9 +59,11 @@ async def change_setting(gateway: CurrentGateway, request: Request, author: Toke
     return JsonResponse(SavedChange(frame, time_text, author=author, setting_change=summary))
 
 
-async def _save_setting(log: MapLog, request: Request, setting: SignedSetting, author: str) -> int:
+async def _save_setting(
+    gateway: Gateway, request: Request, setting: SignedSetting, author: str
+) -> int:
     """The follower repeats the checks before each attempt, so they cover the log up to it."""
-    in_force = log.settings.in_force
+    log, in_force = gateway.log, gateway.log.settings.in_force
 
     def is_refused() -> bool:
         return setting not in in_force and not (
@@ -72,8 +73,11 @@ async def _save_setting(log: MapLog, request: Request, setting: SignedSetting, a
     log.require_holder()
     change_id = hashlib.sha256(msgspec.msgpack.encode(setting)).digest()[:16]
     attachment = encode_attachment(change_id, setting=setting, author=author)
+    client = ChangeRequest(is_refused, change_id, log.tail.end_frame)
+    if setting in in_force:  # Otherwise no record of the tail or before it has the setting.
+        client = await _find_earlier_copy(gateway, client)
     try:
-        return await log.save_change(attachment, ChangeRequest(is_refused), is_setting=True)
+        return await log.save_change(attachment, client, is_setting=True)
     except UnavailableError:
         if not is_refused():
             raise
@@ -83,6 +87,18 @@ async def _save_setting(log: MapLog, request: Request, setting: SignedSetting, a
         f"version {setting.version} of {setting.name} does not build on version "
         f"{in_force.get_version(setting.name)}, which is in force; repeat the command",
     )
+
+
+async def _find_earlier_copy(gateway: Gateway, client: ChangeRequest) -> ChangeRequest:
+    """A revocation cannot wait for a lagging index. Then only the tail is searched."""
+    end_frame, entries = client.from_frame, gateway.log.tail.entries
+    try:
+        frame = await gateway.index.query(
+            gateway.report_pool, end_frame, find_indexed_change, end_frame, client.id
+        )
+    except UnavailableError:
+        return client._replace(from_frame=entries[0].frame if entries else end_frame)
+    return client._replace(removed_frame=frame)
 
 
 async def _wait_for_copies(gateway: Gateway, setting: SignedSetting) -> None:
