@@ -22,14 +22,14 @@ class Band:
         self.front_ends = np.zeros(COUNT, np.uint16)
         self.quiet_levels = QuietLevels()
 
-    def run(self, frame_count, excess_db=0, ids=range(COUNT)):
+    def run(self, frame_count, excess_db=0, ids=range(COUNT), is_crowded=False):
         """Return how many of the frames are `saturated`."""
         ids, saturated_count = np.array(ids, np.uint16), 0
         for _ in range(frame_count):
             levels_db = self.noise_db + excess_db + self.generator.normal(0, 1, COUNT)
             codes = 2 * (levels_db * LEVEL_CODES_PER_DB / 2).astype(np.int32)
             levels = ReceiverLevels(ids, self.front_ends[ids], codes[ids])
-            self.quiet_levels.learn_frame(levels)
+            self.quiet_levels.learn_frame(levels, is_crowded)
             saturated_count += self.quiet_levels.is_exceeded(levels)
         return saturated_count
 
@@ -91,6 +91,51 @@ def test_whole_fleet_can_be_recalibrated(band):
     band.front_ends += 1
     assert band.run(LONG) == 0
     assert band.run(5, 15) == 5
+
+
+@pytest.mark.parametrize("shift_db", [-100, 100])
+@pytest.mark.parametrize("group_size", [5, COUNT])
+def test_fixed_level_does_not_keep_its_unit_after_a_recalibration(band, shift_db, group_size):
+    level_db = band.quiet_levels.level_db
+    band.quiet_levels.fix_level(level_db)
+    for first in range(0, COUNT, group_size):
+        band.noise_db[first : first + group_size] += shift_db
+        band.front_ends[first : first + group_size] += 1
+        assert band.run(LONG) == 0
+    band.restart()
+    assert band.run(5, 15) == 5
+    assert band.quiet_levels.level_db == pytest.approx(level_db + shift_db, abs=2)
+
+
+@pytest.mark.parametrize(("raised_count", "saturated_count"), [(13, 0), (COUNT, 5)])
+def test_replaced_majority_inherits_only_the_whole_fleets_excess(
+    band, raised_count, saturated_count
+):
+    excess_db = 15 * (np.arange(COUNT) < raised_count)
+    band.run(LONG, excess_db)
+    band.front_ends[13:] += 1
+    band.run(LONG, excess_db)
+    assert (band.run(5, excess_db), band.run(LONG)) == (saturated_count, 0)
+
+
+def test_frame_from_before_a_replacement_is_compared_with_the_replaced_levels(band):
+    band.noise_db += 40
+    band.front_ends += 1
+    band.run(LONG)
+    band.restart()
+    band.noise_db -= 40
+    band.front_ends -= 1
+    assert (band.run(1, 20), band.run(1)) == (1, 0)
+
+
+def test_crowded_frames_give_an_upper_bound_that_falls_but_never_rises():
+    band = Band()
+    band.run(SAMPLE_COUNT, 40, is_crowded=True)
+    assert band.run(LONG, 55) == LONG
+    band.run(LONG, 20, is_crowded=True)
+    band.run(LONG, 60, is_crowded=True)
+    assert band.run(LONG, 35) == LONG
+    assert band.run(LONG) == 0
 
 
 def test_start_in_a_full_band_is_corrected_once_it_clears():

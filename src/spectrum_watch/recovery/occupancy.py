@@ -2,9 +2,10 @@
 
 import math
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
+from msgspec import Meta
 
 from spectrum_watch.recovery.crowding import Crowding
 from spectrum_watch.recovery.iteration import Iteration
@@ -18,6 +19,9 @@ from spectrum_watch.recovery.receiver_levels import (
 )
 from spectrum_watch.recovery.sensitivity import estimate_detection_limit
 from spectrum_watch.recovery.statistics import MIN_STRUCTURED_FRACTION, Shape
+
+_MAX_LIMIT_DB = 3000
+"""Beyond every level code, and within what a record can hold."""
 
 
 class Margin(NamedTuple):
@@ -49,7 +53,7 @@ class Occupancy:
     base_channels: tuple[int, ...] = ()
     """Those that SOMP selects before its order matters. A hint for later frames."""
     margins: tuple[Margin, ...] = ()
-    detection_limit_db: float | None = None
+    detection_limit_db: Annotated[float, Meta(gt=-_MAX_LIMIT_DB, lt=_MAX_LIMIT_DB)] | None = None
     """See `sensitivity.py`. It and `levels` are None in a hint that is not a verified result.
     A result without one is `saturated`, so that it calls no channel idle."""
     levels: ReceiverLevels | None = field(default=None, compare=False)

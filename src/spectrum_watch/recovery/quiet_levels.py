@@ -44,6 +44,8 @@ class _Table(msgspec.Struct, array_like=True):
     fixed_level_db: float | None
     rows: bytes
     """Of `_ROW_TYPE`, with levels in steps of `_STORED_STEP` codes."""
+    previous_rows: bytes = b""
+    """The same for the front ends that were replaced."""
 
 
 class QuietLevels:
@@ -55,6 +57,10 @@ class QuietLevels:
         """Since the last call of `encode`."""
         self._front_ends = np.full(_ID_COUNT, _UNKNOWN, np.int32)
         self._codes = np.zeros(_ID_COUNT, np.int32)
+        self._previous_rows = np.zeros(0, _ROW_TYPE)
+        """Each receiver's last replaced level. Earlier frames can still be in recovery."""
+        self._majority_excess = 0
+        """The latest one for which most contributors had a quiet level."""
         self._samples: list[ReceiverLevels] = []
         self._skip_count = 0
 
@@ -65,16 +71,21 @@ class QuietLevels:
         result.level_db, result.is_fixed = table.fixed_level_db, table.fixed_level_db is not None
         result._front_ends[rows["id"]] = rows["front_end"]
         result._store_codes(rows["id"], rows["level"].astype(np.int32) * _STORED_STEP)
+        result._previous_rows = np.frombuffer(table.previous_rows, _ROW_TYPE)
         result.has_changed = False
         return result
 
     def encode(self) -> bytes:
-        self.has_changed, ids = False, self._list_ids()
+        self.has_changed, rows = False, self._create_rows(self._list_ids())
+        fixed_level_db = self.level_db if self.is_fixed else None
+        table = _Table(fixed_level_db, rows.tobytes(), self._previous_rows.tobytes())
+        return msgspec.msgpack.encode(table)
+
+    def _create_rows(self, ids: NDArray[np.integer]) -> NDArray[np.void]:
         rows = np.empty(len(ids), _ROW_TYPE)
         rows["id"], rows["front_end"] = ids, self._front_ends[ids]
         rows["level"] = self._codes[ids] // _STORED_STEP
-        fixed_level_db = self.level_db if self.is_fixed else None
-        return msgspec.msgpack.encode(_Table(fixed_level_db, rows.tobytes()))
+        return rows
 
     def retain_receivers(self, roster: int) -> None:
         """Forget the receivers outside the bitmap `roster`."""
@@ -93,6 +104,8 @@ class QuietLevels:
 
     def is_exceeded(self, levels: ReceiverLevels) -> bool:
         excess = self._measure_excess(levels)
+        if excess is None:
+            excess = self._measure_previous_excess(levels)
         return excess is not None and excess >= MAX_EXCESS_DB * LEVEL_CODES_PER_DB
 
     def learn_frame(self, levels: ReceiverLevels, is_crowded: bool = False) -> None:
@@ -121,12 +134,18 @@ class QuietLevels:
         if self._is_setting_obsolete(medians):
             self.is_fixed = False
         excess = self._measure_excess(medians) or 0
+        if 2 * is_known.sum() > len(ids):
+            self._majority_excess = excess
+        elif is_known.any():  # A minority's excess can be regional.
+            excess = min(excess, max(self._majority_excess, 0))
         if excess <= -_MIN_FALL_DB * LEVEL_CODES_PER_DB and not self.is_fixed:
             previous = self._codes[ids[is_known]]
             lowered = medians.codes[is_known].clip(previous + _MAX_FALL_RATIO * excess, previous)
             self._store_codes(ids[is_known], lowered)
             excess = 0
         if not is_known.all():  # A new receiver hears what raises the others.
+            kept = self._previous_rows[~np.isin(self._previous_rows["id"], ids[is_replaced])]
+            self._previous_rows = np.concatenate([kept, self._create_rows(ids[is_replaced])])
             self._front_ends[ids] = medians.front_ends
             self._store_codes(ids[~is_known], medians.codes[~is_known] - excess)
         if is_replaced.any():  # A fixed level follows its receivers to their new unit.
@@ -149,8 +168,18 @@ class QuietLevels:
             excesses = codes - round(self.level_db * LEVEL_CODES_PER_DB)
         else:
             return None
-        # An exact fit leaves nothing unexplained. Its level follows the listed channels' power.
-        return _find_median(np.where(codes & 1, np.minimum(excesses, 0), excesses))
+        return _find_median_excess(codes, excesses)
+
+    def _measure_previous_excess(self, levels: ReceiverLevels) -> int | None:
+        """Like `_measure_excess`, for a frame from before its front ends were replaced."""
+        rows = self._previous_rows
+        _, indices, row_indices = np.intersect1d(levels.ids, rows["id"], return_indices=True)
+        is_equal = levels.front_ends[indices] == rows["front_end"][row_indices]
+        if is_equal.sum() < max(_MIN_KNOWN_FRACTION * len(levels.ids), 1):
+            return None
+        codes = levels.codes[indices[is_equal]]
+        quiet_codes = rows["level"][row_indices[is_equal]].astype(np.int32) * _STORED_STEP
+        return _find_median_excess(codes, codes - quiet_codes)
 
     def _find_known(self, levels: ReceiverLevels) -> NDArray[np.bool_]:
         return np.asarray(self._front_ends.take(levels.ids) == levels.front_ends)
@@ -184,6 +213,11 @@ class QuietLevels:
 
 def _represents_fleet(is_known: NDArray[np.bool_]) -> bool:
     return int(np.count_nonzero(is_known)) >= max(_MIN_KNOWN_FRACTION * len(is_known), 1)
+
+
+def _find_median_excess(codes: NDArray[np.int32], excesses: NDArray[np.integer]) -> int:
+    # An exact fit leaves nothing unexplained. Its level follows the listed channels' power.
+    return _find_median(np.where(codes & 1, np.minimum(excesses, 0), excesses))
 
 
 def _find_median(values: NDArray[np.integer]) -> int:

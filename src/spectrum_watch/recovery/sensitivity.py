@@ -26,10 +26,9 @@ from spectrum_watch.recovery.statistics import Shape, compute_threshold
 _DETECTION_SIGMA = 1.2816  # The normal law's 90% quantile.
 _QUANTILE_COUNT = 16
 """The levels that stand for all, if no matrix is structured."""
-_DEAF_MARGINS_DB = 3, 12
-"""The least and the most by which a level is under the median when it counts as deaf."""
-_DEAF_MARGIN_FACTOR = 4
-"""Between those, the margin over the upper quartile's distance: 2.7 standard deviations."""
+_DEAF_SIGMA, _MAX_DEAF_MARGIN_DB = 3.5, 12
+"""A level is deaf if it is under the median by either. The upper half gives the deviation."""
+_SIGMA_PER_QUARTILE = 1.48
 _MAX_SNR_DB = 64
 """The table of moments has one row per dB within this magnitude."""
 _BISECTION_COUNT = 17  # To 0.03 dB, over any range of levels.
@@ -68,9 +67,10 @@ def _solve_limit(
     order = np.argsort(codes)
     ascending = codes[order]
     median, upper = ascending.item(len(codes) // 2), ascending.item(3 * len(codes) // 4)
-    min_margin, max_margin = (margin_db * LEVEL_CODES_PER_DB for margin_db in _DEAF_MARGINS_DB)
-    margin = min(max(_DEAF_MARGIN_FACTOR * (upper - median), min_margin), max_margin)
-    deaf_count = int(ascending.searchsorted(median - margin))
+    spread_db = _SIGMA_PER_QUARTILE * (upper - median) / LEVEL_CODES_PER_DB
+    chance_db = 10 * math.log10(math.e) * math.sqrt(2 / dimension)  # Between equal receivers.
+    margin_db = min(_DEAF_SIGMA * max(spread_db, chance_db), _MAX_DEAF_MARGIN_DB)
+    deaf_count = int(ascending.searchsorted(median - margin_db * LEVEL_CODES_PER_DB))
     hearing = order[deaf_count:]
     min_code = codes.item(hearing[len(hearing) // 6]) & -2
     if sensitivities is None:

@@ -1,0 +1,142 @@
+"""Maps are judged against the emitters that were on. The reference shares the receivers' terms."""
+
+import numpy as np
+import pytest
+
+from benchmarks.fusion import Fleet
+from benchmarks.ground_truth import (
+    FAMILIES,
+    Conditions,
+    add_verdicts,
+    create_matrices,
+    draw_conditions,
+    judge_maps,
+)
+from benchmarks.worlds import World
+from spectrum_watch.recovery import planner, pursuit
+from spectrum_watch.recovery.matrix import prepare_matrix
+from spectrum_watch.recovery.structure import analyze_structure
+
+FOUR_SUB_BANDS = World(1, 120, "sub-band", channel_count=512)
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_random_worlds_list_no_idle_channel_and_state_true_limits(family):
+    worlds = [
+        draw_conditions(seed, family) for seed in range(FAMILIES.index(family), 68, len(FAMILIES))
+    ]
+    total = add_verdicts([judge_maps(item, 3) for item in worlds])
+    assert total.idle_count == 0
+    assert total.missed_count <= 0.1 * total.probe_count
+
+
+@pytest.mark.parametrize(
+    "conditions",
+    [
+        Conditions(FOUR_SUB_BANDS, 30, occupied_fraction=0.75),
+        Conditions(FOUR_SUB_BANDS, 20, sub_band_noise_db=6),
+        Conditions(
+            World(1, 200, "overlapping-sub-band", channel_count=512), 12, sub_band_noise_db=10
+        ),
+        Conditions(World(1, 200, "leaking-sub-band", channel_count=512), 12, sub_band_noise_db=10),
+        *(
+            Conditions(
+                World(0, 400, family, projection_count=32, channel_count=64), 20, (20, 35), 8
+            )
+            for family in ("cosine", "demodulator", "hadamard", "binary")
+        ),
+        Conditions(
+            World(0, 48, "count-sketch", channel_count=1024), 3, (30, 40), has_impulses=True
+        ),
+    ],
+    ids=lambda item: item.world.matrix_family,
+)
+def test_structured_matrices_list_the_carriers_and_nothing_else(conditions):
+    verdict = judge_maps(conditions, 3)
+    assert verdict.idle_count == verdict.missed_count == 0
+    assert verdict.listed_count >= 0.9 * verdict.occupied_count
+
+
+def test_covariance_maps_of_orthogonal_rows_list_no_idle_channel():
+    world = World(0, 400, "cosine", projection_count=32, channel_count=64)
+    verdict = judge_maps(Conditions(world, 30, (20, 35), 8), 20)
+    assert verdict.idle_count == 0
+    assert verdict.listed_count > 24 * verdict.frame_count
+
+
+@pytest.mark.parametrize(
+    "conditions",
+    [
+        Conditions(World(0, 200, channel_count=1024), 80, (30, 40), 8, deaf_fraction=0.1),
+        Conditions(World(0, 200, channel_count=1024), 80, (30, 40), 8, deaf_fraction=0.4),
+        Conditions(
+            World(1, 100, "sub-band", channel_count=1024), 10, (30, 40), occupied_fraction=0.25
+        ),
+        Conditions(World(1, 48, "filtered", channel_count=1024), 10, (30, 40)),
+        Conditions(World(0, 48, "mirrored", channel_count=1024), 10, (30, 40)),
+    ],
+    ids=["deaf-tenth", "deaf-minority", "sub-band", "filtered", "mirrored"],
+)
+def test_emitter_above_the_limit_is_listed(conditions):
+    verdict = judge_maps(conditions, 16)
+    assert verdict.idle_count == 0
+    assert verdict.missed_count <= 0.1 * verdict.probe_count
+    assert verdict.probe_count >= 5
+
+
+@pytest.mark.parametrize("family", ["gaussian", "bernoulli"])
+@pytest.mark.parametrize("shape", [(8, 16), (8, 256), (16, 32), (32, 64), (64, 128), (64, 4096)])
+def test_independent_entries_keep_the_plain_terms(family, shape):
+    world = World(
+        0,
+        200_000 // max(np.prod(shape), 2000) + 4,
+        family,
+        projection_count=shape[0],
+        channel_count=shape[1],
+    )
+    for matrix in create_matrices(world):
+        structure = analyze_structure(prepare_matrix(matrix))
+        assert (structure.orthogonality, len(structure.profiles)) == (0, 0)
+
+
+def solve_noisy_sub_band_with_plain_terms(monkeypatch, world, noise_db):
+    """The receivers answer as those of release 1.0.0 do: they find no structure."""
+    plain = analyze_structure(prepare_matrix(create_matrices(World(0, 1))[0]))
+    monkeypatch.setattr(pursuit, "analyze_structure", lambda _: plain)
+    matrices, generator = create_matrices(world), np.random.default_rng(0)
+    frame = generator.standard_normal(matrices.shape[:2])
+    frame[:, ::4] *= 10 ** (noise_db / 20)
+    frame += np.einsum(
+        "lmk,lk->lm", matrices[:, :, ::500], generator.normal(0, 20, (len(frame), 9))
+    )
+    return Fleet(matrices).solve(np.float32(frame)).occupancy
+
+
+def test_plan_stays_small_if_a_whole_sub_band_stands_out(monkeypatch):
+    sizes, forecast_paths = [], planner.forecast_paths
+
+    def record_size(criterion, model, *arguments):
+        sizes.append(len(model.candidates))
+        return forecast_paths(criterion, model, *arguments)
+
+    monkeypatch.setattr(planner, "forecast_paths", record_size)
+    solve_noisy_sub_band_with_plain_terms(monkeypatch, World(1, 120, "sub-band"), 6)
+    assert 128 <= max(sizes) <= 128 + 3 * 63
+
+
+def test_limit_is_unknown_if_coherent_receivers_do_not_report_their_worst_channel(monkeypatch):
+    result = solve_noisy_sub_band_with_plain_terms(monkeypatch, World(1, 48, "sub-band"), 0)
+    assert (len(result.channels), result.saturated, result.detection_limit_db) == (9, True, None)
+
+
+def test_strong_hopper_does_not_end_the_covariance_method():
+    generator, matrices = np.random.default_rng(6), create_matrices(World(0, 48))
+    carriers, hops = np.split(generator.permutation(4096), [100])
+    gains = 10 ** (generator.normal(generator.uniform(20, 30, 100), 8, (48, 100)) / 20)
+    frames = generator.standard_normal((70, 48, 64))
+    for index, frame in enumerate(frames):
+        amplitudes = gains * generator.standard_normal(gains.shape)
+        frame += np.einsum("lmk,lk->lm", matrices[:, :, carriers], amplitudes)
+        frame += matrices[:, :, hops[index]] * generator.normal(0, 3000 * (index >= 50), (48, 1))
+    solutions = Fleet(matrices).solve_stream(np.float32(frames))
+    assert all(item.occupancy.is_covariance for item in solutions[45:])
