@@ -1,5 +1,6 @@
 """Orders, status 410 and archive reads, at real gateways."""
 
+import json
 import shutil
 from contextlib import suppress
 from itertools import islice
@@ -96,6 +97,18 @@ def test_stream_does_not_resume_across_the_cut(truncated, name):
     headers = {"accept": "text/event-stream"}  # Only a failure stops an `EventSource`.
     response = client.get(f"/v1/{name}/stream?from_frame={CUT_FRAME - 1}", headers=headers)
     assert response.status_code == 410
+
+
+def test_recovered_stream_continues_from_the_archive_into_the_log(truncated):
+    _, archive_client, answers = truncated
+    url, maps = f"/v1/recovered-maps/stream?from_frame={FIRST_FRAME}", []
+    with archive_client.stream("GET", url) as response:
+        for line in response.raise_for_status().iter_lines():
+            if line.startswith("data: "):
+                maps.append(json.loads(line.removeprefix("data: ")))
+            elif line.startswith("id: ") and parse_key(line[4:])[0] > CUT_FRAME:
+                break
+    assert maps == json.loads(answers["recovered-maps"])["maps"] != []
 
 
 def test_subscriber_reads_removed_maps_from_whichever_gateway_has_the_archive(truncated):

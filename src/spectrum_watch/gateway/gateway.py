@@ -7,7 +7,7 @@ from spectrum_watch.configuration import Cluster, NodeId
 from spectrum_watch.gateway import exports
 from spectrum_watch.gateway.archive_catalog import ArchiveCatalog
 from spectrum_watch.gateway.credentials import TokenRegistry
-from spectrum_watch.gateway.history import alerts, recovered
+from spectrum_watch.gateway.history import alerts, archived
 from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.index import Index
 from spectrum_watch.gateway.index_feed import IndexFeed
@@ -52,7 +52,7 @@ class Gateway:
         self.alerts = IndexFeed(
             self.index, self.stream_pool, alerts.read_alert_events, self.index.recent_alerts
         )
-        self.recovered_maps = IndexFeed(self.index, self.stream_pool, recovered.read_events)
+        self.recovered_maps = IndexFeed(self.index, self.stream_pool, archived.read_events)
         self.webhook = Webhook(cluster, node.number, self.log, self.index, self.stream_pool)
         self.receiver_list: ReceiverList = ReceiverList(cluster, self.metrics_pool)
         self.sites = SiteRegistry(self.log, self.index, self.receiver_list)

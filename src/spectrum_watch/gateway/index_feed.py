@@ -62,7 +62,7 @@ class IndexFeed:
                     events, announced_at = events or encode_cursor(cursor), time.monotonic()
                 yield events or HEARTBEAT
         except (UnavailableError, TimeoutError):
-            return
+            yield encode_cursor(cursor)  # Resuming there gets the failure's status.
 
     def _get_job(self, cursor: Key) -> asyncio.Future[tuple[bytes, Key]]:
         if cursor not in self._jobs:

@@ -2,9 +2,12 @@
 
 import sqlite3
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from spectrum_watch.formats.log_range import iterate_entries
+from spectrum_watch.gateway.errors import TruncatedError
+from spectrum_watch.gateway.history import recovered
+from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.changes import decode_attachment
 from spectrum_watch.gateway.history.database import Position, open_snapshot, read_position
 from spectrum_watch.gateway.history.level_indexer import REPEAT_WINDOW_COUNT, index_segments
@@ -40,6 +43,20 @@ def read_page(reader: LogReader, frames: range, limit: int) -> bytes:
     """Return a page of recovered maps."""
     with open_with_archive(reader, frames) as database:
         return encode_page(reader.configuration.band, database, frames, limit)
+
+
+def read_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[bytes, Key]:
+    """Like `recovered.read_events`. Before the index's rows, each call reads one block."""
+    with suppress(TruncatedError):
+        return recovered.read_events(reader, cursor, end_frame)
+    band, events = reader.configuration.band, []
+    segment, records = next(reader.iterate_decoded(cursor[0], end_frame))
+    for record, _, _, log_hash in iterate_entries([segment], cursor[0], records[-1].end_frame):
+        for number, item in enumerate(record.recovered):
+            if (key := (record.frame, number)) >= cursor:
+                saved = recovered.SavedMap(item, log_hash, record.frame)
+                events.append(recovered.encode_map_event(band, key, saved))
+    return b"".join(events), (records[-1].end_frame, 0)
 
 
 def read_ordered_positions(reader: LogReader) -> list[replication.Position]:

@@ -144,11 +144,12 @@ def read_events(reader: LogReader, cursor: Key, end_frame: int) -> tuple[bytes, 
         ).fetchall()
         next_key = rows.pop()[2:] if len(rows) > STREAM_BATCH_SIZE else (end_frame, 0)
         band = reader.configuration.band
-        events = [
-            encode_event(format_key(row[2:]), _describe_recovered(band, _decode_row(*row[:3])))
-            for row in rows
-        ]
+        events = [encode_map_event(band, row[2:], _decode_row(*row[:3])) for row in rows]
     return b"".join(events), next_key
+
+
+def encode_map_event(band: Band, key: Key, item: SavedMap) -> bytes:
+    return encode_event(format_key(key), _describe_recovered(band, item))
 
 
 def _decode_row(data: bytes, log_hash: bytes, log_frame: int) -> SavedMap:

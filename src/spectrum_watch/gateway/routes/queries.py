@@ -80,7 +80,7 @@ async def open_feed(
         cursor = (frame + 1, 0) if number == MAX_KEY_NUMBER else (frame, number + 1)
     cursor = max(cursor, (log.configuration.first_frame, 0))
     refuse_future(log, cursor[0], MAP_HORIZON_S)
-    await log.require_frame(cursor[0])
+    await log.require_frame(cursor[0], uses_archive=feed is gateway.recovered_maps)
     headers = {FROM_FRAME_HEADER: str(cursor[0])}
     events = feed.generate_events(cursor, partial(_encode_cursor, request))
     return EventResponse(gateway, events, headers, _encode_cursor(request, cursor))
