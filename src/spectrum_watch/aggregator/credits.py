@@ -66,12 +66,15 @@ class CreditTable:
         """A link without an answer has infinity."""
         return self._links["path_delay_s"][ids]
 
+    def get_samples_s(self, ids: Integers) -> Floats:
+        return self._links["sample_s"][ids]
+
     def measure_delays_s(self, ids: Integers, now: float) -> tuple[Floats, Floats]:
         """Return each link's latest round trip, and the age of its oldest unanswered request."""
         links = self._links
         counts = links["answered_count"][ids]
         ages_s = now - links["requests"]["sent_at"][ids, counts % CREDIT_COUNT]
-        return links["sample_s"][ids], ages_s * (counts < links["sent_count"][ids])
+        return self.get_samples_s(ids), ages_s * (counts < links["sent_count"][ids])
 
     def compute_queueing_s(self) -> float:
         """Return by how much the median recent answer exceeded its link's path delay."""

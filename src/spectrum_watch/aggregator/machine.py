@@ -78,6 +78,8 @@ class Aggregator(StateMachine):
         self._linked = 0
         """The keys of `_healths`."""
         self._logs: dict[NodeId, MembershipLog] = {}
+        self._poll_times: dict[NodeId, float] = {}
+        """Of each coordinator's latest unanswered poll. One answer covers all of a step's."""
         self._leader: NodeId | None = None
         self._epoch = NO_EPOCH
         self._assignment: Assignment | None = None
@@ -91,7 +93,7 @@ class Aggregator(StateMachine):
         self._has_planned_query = self._was_urgent_sent = self._has_lost_link = False
         self._sequence = self._tick = 0
         self._idle_request_time = 0.0
-        self._generations: dict[NodeId, int] = {}
+        self._latest_orders: dict[NodeId, Orders] = {}
         self._acknowledgement_times: dict[NodeId, float] = {}
 
     def handle_connect(self, peer: NodeId, now: float) -> None:
@@ -102,9 +104,10 @@ class Aggregator(StateMachine):
         if peer.role is Role.SOLVER:
             self._table.close_attempts(peer)
             self._acknowledgement_times.pop(peer, None)
-            self._generations.pop(peer, None)
+            self._latest_orders.pop(peer, None)
         elif peer.role is Role.COORDINATOR:
             del self._logs[peer]
+            self._poll_times.pop(peer, None)
             if peer == self._leader:  # Holders restored from a backup may issue lower epochs.
                 self._leader = self._assignment = self._open_frames = None
                 self._table.return_receivers(-1)
@@ -127,7 +130,7 @@ class Aggregator(StateMachine):
         elif type(message) is Poll:
             self._logs[peer].confirm_messages(message.membership_count)
             self._accept_assignment(peer, message.assignment, now)
-            self._report_membership(peer, message.sent_at, now)
+            self._poll_times[peer] = message.sent_at
         elif type(message) is OpenFrames:
             self._open_frames = message
             self._multicast(self._assigned, message)
@@ -153,10 +156,10 @@ class Aggregator(StateMachine):
         self._table.add_answers(zip(ids.tolist(), answers, strict=True))
 
     def advance(self, now: float) -> float:
-        if self._has_lost_link:  # Before the next poll, so that no frame waits for the receiver.
-            self._has_lost_link = False
-            for coordinator in self._logs:
-                self._report_membership(coordinator, None, now)
+        for coordinator in self._logs:  # A lost link is reported at once, so that no frame waits.
+            if self._has_lost_link or coordinator in self._poll_times:
+                self._report_membership(coordinator, self._poll_times.pop(coordinator, None), now)
+        self._has_lost_link = False
         tick_time = self._run_tick(self._assignment, now) if self._assignment else math.inf
         messages = self._table.take_sums(now)
         for solver, time in list(self._acknowledgement_times.items()):
@@ -164,9 +167,15 @@ class Aggregator(StateMachine):
                 del self._acknowledgement_times[solver]
                 messages.setdefault(solver, Sums([], [], []))
         for solver, sums in messages.items():
-            self.send(solver, replace(sums, generation=self._generations[solver]))
+            orders = self._latest_orders[solver]
+            sums = replace(sums, generation=orders.generation, orders_sent_at=orders.sent_at)
+            self.send(solver, sums)
         times = self._table.report_time, *self._acknowledgement_times.values()
         return min(tick_time, self._levels.advance(now), *times)
+
+    def get_peer_round_trip_s(self) -> float:
+        samples_s = np.sort(self._credits.get_samples_s(unpack_ids(self._assigned)))
+        return samples_s.item((len(samples_s) - 1) // 2) if len(samples_s) else 0.0
 
     def _handle_health(self, peer: NodeId, health: Health, now: float) -> None:
         if health.unix_time is not None:
@@ -209,9 +218,9 @@ class Aggregator(StateMachine):
             if bool(order.query and decode_any_query(order.query)) != (order.frame_count == 1):
                 raise ProtocolError(f"task {order.task_id} needs one frame and a query, or neither")
         self._acknowledgement_times.setdefault(solver, now + self._acknowledgement_s)
-        if self._generations.get(solver) != message.generation:
-            self._generations[solver] = message.generation
+        if self._latest_orders.get(solver, message).generation != message.generation:
             self._table.close_attempts(solver)
+        self._latest_orders[solver] = message
         if message.withdrawn:
             self._table.return_receivers(decode_bitmap(message.withdrawn), solver)
         usable = 0
@@ -268,9 +277,9 @@ class Aggregator(StateMachine):
         self.outbox += [(NodeId(Role.RECEIVER, key), message) for key in iterate_bits(receivers)]
 
     def _report_membership(self, coordinator: NodeId, sent_at: float | None, now: float) -> None:
-        delays, path_delay_s = b"", 0.0
+        delays, path_delay_s, wait_s = b"", 0.0, 0.0
         if coordinator == self._leader and self._assignment and sent_at is not None:
-            delays, path_delay_s = self._measure_links(self._assignment, now)
+            delays, path_delay_s, wait_s = self._measure_links(self._assignment, now)
         membership = Membership(
             self._logs[coordinator].take_changes(),
             dict(self.counters),
@@ -280,11 +289,12 @@ class Aggregator(StateMachine):
             min(self.peer_refusals.values(), default=None),
             path_delay_s,
             self._clocks.compute_reading(now),
+            wait_s,
         )
         self.send(coordinator, membership)
 
-    def _measure_links(self, assignment: Assignment, now: float) -> tuple[bytes, float]:
-        """Update the pacing, and return `Membership.delays` and `Membership.path_delay_s`."""
+    def _measure_links(self, assignment: Assignment, now: float) -> tuple[bytes, float, float]:
+        """Update the pacing, and return a `Membership`'s delays, path delay and pacing wait."""
         credits, ids = self._credits, unpack_ids(self._assigned)
         awaited_s = credits.get_path_delays_s(unpack_ids(self._assigned & ~self._suspects))
         awaited_s = np.sort(awaited_s[awaited_s < math.inf])
@@ -298,4 +308,6 @@ class Aggregator(StateMachine):
         delays = np.empty(len(ids), DELAY_FIELDS)
         delays["id"] = ids
         delays["sample_ms"], delays["delay_ms"] = np.minimum(1000 * delays_s, _MAX_DELAY_MS)
-        return delays.tobytes(), awaited_s.item(len(awaited_s) // 2) if len(awaited_s) else 0.0
+        path_delay_s = awaited_s.item(len(awaited_s) // 2) if len(awaited_s) else 0.0
+        wait_s = np.sort(waits_s).item(len(waits_s) // 2) if len(waits_s) else 0.0
+        return delays.tobytes(), path_delay_s, wait_s

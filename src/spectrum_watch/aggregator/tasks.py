@@ -223,6 +223,8 @@ class TaskTable:
                 message.sums.append((task_id, encode_bitmap(total.contributors), total.encode()))
             if malformed:  # Their measurements may be valid, so they count as late.
                 self._counters["malformed_answers"] += len(malformed)
+                delayed = entry.outcomes.get(Outcome.DELAYED, 0)
+                entry.outcomes[Outcome.DELAYED] = delayed | sum(1 << key for key in malformed)
         for outcome, receivers in entry.outcomes.items():
             message.outcomes.append((task_id, outcome, encode_bitmap(receivers)))
         if entry.returned_receivers:

@@ -123,11 +123,33 @@ class ChangeSchedule:
                     self._add_result(gateway, change, None, cause, count)
                     return
             self._rosters.append((frame, roster))
-        self._unsaved.append(_UnsavedChange(frame, gateway, change))
-        if change.is_setting:
-            self._settings_end_frame = frame + 1
-        change_count = sum(item.frame == frame for item in self._unsaved)
-        self._next_free_frame = frame + (change_count >= count_changes_per_frame(self._band))
+        self._add_unsaved_change(_UnsavedChange(frame, gateway, change))
+
+    def rewind_changes(self, earliest_frame: int) -> None:
+        """Move later changes forward to `earliest_frame`, after the clock has stepped back.
+
+        No frame from `earliest_frame` on may be open. The changes keep their order.
+        """
+        last_frame = earliest_frame + PRIORITY_TIMEOUT_MS // self._band.frame_period_ms
+        self._overtaken = {key: min(last, last_frame) for key, last in self._overtaken.items()}
+        if self._next_free_frame <= earliest_frame:
+            return
+        moved = [item for item in self._unsaved if item.frame >= earliest_frame]
+        rosters = deque(roster for frame, roster in self._rosters[1:] if frame >= earliest_frame)
+        del self._rosters[len(self._rosters) - len(rosters) :]
+        self._unsaved = deque(item for item in self._unsaved if item.frame < earliest_frame)
+        self._next_free_frame = earliest_frame
+        for item in moved:
+            if item.change.action is not None:
+                self._rosters.append((self._next_free_frame, rosters.popleft()))
+            self._add_unsaved_change(item._replace(frame=self._next_free_frame))
+
+    def _add_unsaved_change(self, added: _UnsavedChange) -> None:
+        self._unsaved.append(added)
+        if added.change.is_setting:
+            self._settings_end_frame = added.frame + 1
+        change_count = sum(item.frame == added.frame for item in self._unsaved)
+        self._next_free_frame = added.frame + (change_count >= count_changes_per_frame(self._band))
 
     def _has_checked_settings(self, change: Change) -> bool:
         end_frame = change.settings_end_frame

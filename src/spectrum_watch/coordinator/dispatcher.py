@@ -103,10 +103,11 @@ class Dispatcher:
         elif job.record is None and type(report) is Planned:
             contributors = decode_bitmap(report.contributors)
             if self._check_duplicates(job, contributors):
-                self._record_quorum(job, Replies(0, contributors), report.hint)
+                self._record_quorum(job, Replies(0, contributors), report.hint, now)
         elif not job.record and type(report) is NoQuorum and report.attempt == job.latest_attempt:
             job.replies, self.without_quorum[job] = Replies.decode(report.replies), None
             job.overdue_since = (job.overdue_since or now) if report.is_overdue else None
+            job.is_timed_out = report.is_timed_out
             if job.waiting_tick is None:
                 job.waiting_tick = self._outage_timer.tick_count
             self._release_deferred_jobs(job)
@@ -147,7 +148,7 @@ class Dispatcher:
             ]
             job.timeline.awaited = 0
             job.timeline.enter_stage(Stage.EARLIER_FRAME, now)
-        self._record_quorum(job, replies, report.hint)
+        self._record_quorum(job, replies, report.hint, now)
         job.record = job.create_map(job.result, report.iteration_count, self._routing.linked)
 
     def _learn_profile(self, job: Job, result: Occupancy) -> None:
@@ -156,11 +157,11 @@ class Dispatcher:
             recovery.copy_profile(live, job.frame)
         self._profiles[job.is_recovery].add_result(job.frame, result)
 
-    def _record_quorum(self, job: Job, replies: Replies, hint: bytes) -> None:
+    def _record_quorum(self, job: Job, replies: Replies, hint: bytes, now: float) -> None:
         job.replies, job.waiting_tick, job.overdue_since = replies, None, None
         self.without_quorum.pop(job, None)
         if not job.is_recovery:
-            self._outage_timer.record_answers()
+            self._outage_timer.confirm_clock(job, now)
         if hint:
             self._histories[job.is_recovery].add_hint(job.frame, hint)
         self._release_deferred_jobs(job)

@@ -37,6 +37,8 @@ class Job:
     """The `OutageTimer.tick_count` since which it has lacked a quorum, across attempts."""
     overdue_since: float | None = None
     """When an attempt reported that its quorum is overdue."""
+    is_timed_out: bool = False
+    """That of the latest `NoQuorum`."""
     presumed_duplicates: int = 0
     """Receivers that are not asked, because a lower id has their present matrix."""
     proven_duplicates: int = 0

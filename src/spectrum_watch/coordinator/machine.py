@@ -26,14 +26,14 @@ from spectrum_watch.protocol.control import PAGE_SIZE, Change, CoordinatorStatus
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Assignment, ClockProbe, ClockReply, Membership, Poll
 from spectrum_watch.protocol.levels import LevelSummary
-from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.machine import ProcessTimes, StateMachine
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import MapRecord
 from spectrum_watch.protocol.replication import Accepted, Epoch, PreVote
 from spectrum_watch.protocol.solving import NoQuorum, Planned, Solved, SolverPoll, SolverState, View
 from spectrum_watch.protocol.traces import TraceQuery
 from spectrum_watch.replication.proposer import Proposer
-from spectrum_watch.replication.responsiveness import ProcessTimes, read_idle_times
+from spectrum_watch.replication.responsiveness import read_idle_times
 
 POLLS_PER_TIMEOUT = 6
 STANDBY_POLL_FACTOR = 3
@@ -159,6 +159,9 @@ class Coordinator(StateMachine):
         if now >= self._deadline:
             self._deadline = self._run_step(now)
         return self._deadline
+
+    def get_peer_round_trip_s(self) -> float:
+        return self._routing.silence.usual_delay_s
 
     def _handle_segment(self, holder: NodeId, segment: Segment, now: float) -> None:
         self._saved_roster.handle_segment(holder, segment, now)
@@ -329,8 +332,7 @@ class Coordinator(StateMachine):
         self._follow_election(now)
         cluster_time = self._proposer.get_cluster_time(now)
         if self._scheduler and cluster_time is not None:  # Otherwise the gateway repeats it.
-            next_frame = self._configuration.band.get_frame(cluster_time) + 1
-            next_frame = max(self._scheduler.next_frame, next_frame)
+            next_frame = self._scheduler.get_change_frame(cluster_time)
             counts = self._scheduler.backfill.list_frame_counts()
             self._changes.accept(gateway, change, next_frame, counts)
 

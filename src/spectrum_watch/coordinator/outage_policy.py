@@ -2,12 +2,15 @@
 
 from collections.abc import Callable
 from enum import Enum, auto
+from functools import reduce
+from operator import or_
 
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.coordinator.blocked_ranges import AwaitedReceivers
-from spectrum_watch.coordinator.delays import FleetDelays
+from spectrum_watch.coordinator.health import FleetHealth
 from spectrum_watch.coordinator.job import Job
-from spectrum_watch.protocol.deadlines import EXTENDED, NORMAL, is_old_frame
+from spectrum_watch.coordinator.routing import Routing
+from spectrum_watch.protocol.deadlines import NORMAL, SHORT, is_old_frame
 from spectrum_watch.protocol.fusion import Outcome
 
 
@@ -71,62 +74,77 @@ class OutageTimer:
         self._timeout_s = configuration.timing.insufficient_timeout_ms / 1000
         self._tick_period_s = configuration.timing.tick_period_ms / 1000
         self._budget_s = configuration.timing.latency_budget_ms / 1000
-        self._wait_s = NORMAL.frame_budgets * self._budget_s
         self.tick_count = 0
         """Of the ticks in which answers could arrive, so that a server's fault is no outage."""
-        self._reset_tick = self._quorum_tick = self._answer_tick = 0
+        self._reset_tick = self._quorum_tick = 0
         self._timed_out = 0
         self._clock_offset_s: float | None = None
+        """A lower bound of the radios' time minus `now`."""
 
     def reset(self) -> None:
-        """Give every frame and every receiver a whole timeout."""
+        """Give every frame and every receiver a whole timeout.
+
+        This process may have been suspended, which stops its clock, so forget the radios' time too.
+        """
+        self._clock_offset_s = None
         self._reset_tick = self._quorum_tick = self.tick_count
         self._timed_out = 0
 
-    def record_answers(self) -> None:
-        """A quorum has answered for a live frame, in whatever order."""
-        self._answer_tick = self.tick_count
+    def confirm_clock(self, job: Job, now: float) -> None:
+        """A quorum has measured `job`, so by the radios' clocks it has ended.
+
+        The cluster's clock can only lower the result, which thus follows a drift or a step back.
+        """
+        end_time, previous_s = self._band.get_start_time(job.end_frame), self._clock_offset_s
+        offset_s = end_time - now if previous_s is None else max(end_time - now, previous_s)
+        if job.ended_at is not None:
+            self._clock_offset_s = min(offset_s, end_time - job.ended_at)
+        elif previous_s is not None:  # A backlog's bound alone would be far too low.
+            self._clock_offset_s = offset_s
 
     def record_quorum(self, job: Job) -> None:
         """`job` is the oldest live one. The next quorum is due a frame period later."""
         period_s = self._band.frame_period_ms / 1000
         self._quorum_tick = self.tick_count + round(period_s / self._tick_period_s)
         self._timed_out &= ~job.replies.contributors
-        if job.ended_at is not None:  # The radios have confirmed the cluster's clock.
-            self._clock_offset_s = self._band.get_start_time(job.end_frame) - job.ended_at
 
     def record_timeout(self, job: Job) -> None:
         self._timed_out |= job.roster.enabled & ~job.replies.holding & ~job.replies.lacking
 
-    def is_expired(self, job: Job, sending: int, with_radio: int, delays: FleetDelays) -> bool:
-        """`sending` and `with_radio` are the usable receivers of these `FleetHealth` bitmaps.
-
-        A radio can stay idle indefinitely, so it counts only until `job` has no latency to protect.
-        """
+    def is_expired(self, job: Job, routing: Routing, health: FleetHealth, now: float) -> bool:
+        """Return whether the receivers, and no server or queue, keep `job` from its quorum."""
+        replies, delays, enabled = job.replies, routing.delays, job.roster.enabled & ~job.duplicates
+        unanswered = enabled & ~reduce(or_, replies.outcomes.values(), 0)
+        answering = routing.linked & ~(routing.connected & delays.unresponsive)
+        if not job.is_timed_out and job.is_quorum(replies.holding | unanswered & answering):
+            return False
         assert job.waiting_tick is not None
         start_tick = max(job.waiting_tick, self._reset_tick)
         waited_s = (self.tick_count - start_tick) * self._tick_period_s
-        available = sending if is_old_frame(waited_s, self._budget_s) else with_radio
-        limit_tick = (
-            self.tick_count - (self._timeout_s + 2 * delays.round_trip_s) / self._tick_period_s
-        )
-        replies, is_outage = job.replies, self._quorum_tick < limit_tick
+        timeout_s = self._timeout_s + 2 * delays.round_trip_s
+        # A radio can stay idle indefinitely, so it counts only until `job` is old.
+        radios = health.sending if is_old_frame(waited_s, self._budget_s) else health.with_radio
+        available = enabled & routing.connected & radios
         expected = available | (job.roster.enabled & ~self._timed_out)
-        if is_outage:
+        if (self.tick_count - self._quorum_tick) * self._tick_period_s > timeout_s:
             expected = available & ~replies.outcomes[Outcome.DELAYED]
         if not job.is_quorum(replies.holding | (expected & ~replies.lacking & ~replies.unproven)):
             return True
-        answering = available & ~(delays.suspects[EXTENDED] * is_outage)
-        is_answered = not is_outage or self._answer_tick >= limit_tick
-        if is_answered and job.is_quorum(replies.holding | (replies.silent & answering)):
-            return False  # Their answers queue behind those for other frames.
-        return start_tick < limit_tick
+        if self._clock_offset_s is not None:
+            age_s = now + self._clock_offset_s - self._band.get_start_time(job.frame + 1)
+            waited_s = min(waited_s, age_s)
+        return waited_s > timeout_s
 
     def limit_end_frame(self, end_frame: int, now: float) -> int:
         """Exclude the frames that have ended only by a clock that no radio has confirmed.
 
         A frame that has only just ended is excluded too, since its measurements are in transit.
+        The radios' time needs less of a margin, since it lags by the time that a quorum takes.
         """
-        offset_s = self._clock_offset_s
-        time = self._get_min_cluster_time(now) if offset_s is None else now + offset_s
-        return 0 if time is None else min(end_frame, self._band.get_frame(time - self._wait_s))
+        if self._clock_offset_s is None:
+            time, wait = self._get_min_cluster_time(now), NORMAL
+        else:
+            time, wait = now + self._clock_offset_s, SHORT
+        if time is None:
+            return 0
+        return min(end_frame, self._band.get_frame(time - wait.frame_budgets * self._budget_s))

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Configuration, NodeId, Role
-from spectrum_watch.coordinator.delays import FleetDelays
+from spectrum_watch.coordinator.delays import FleetDelays, LinkDelays
 from spectrum_watch.coordinator.pending_changes import Changes
 from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.coordinator.silence import PEAK_DECAY_S, SilenceDetector
@@ -41,6 +41,8 @@ by this factor and by this much. Its links are seldom slow for long, but they se
 trip, and many are suspect."""
 MAX_LAGGING_FRACTION = 0.12
 """Of the aggregators, whose receivers the others can take on without lagging themselves."""
+STEP_COUNT = 4
+"""A link's delay can span this many steps of its aggregator, and a poll's at least one."""
 
 _RECEIVER_TYPE = np.dtype(
     [
@@ -67,6 +69,8 @@ class _AggregatorView:
     median_sample_s: float = 0.0
     """Unlike a delay, a sample does not grow while its receiver is cut off."""
     path_delay_s: float = 0.0
+    overhead_s: float = 0.0
+    """The poll's round trip and the wait for a tick, which the links' delays include."""
     is_congested: bool = False
 
 
@@ -165,9 +169,9 @@ class Routing:
         if membership.poll_sent_at is not None:
             view = self._views[aggregator]
             view.path_delay_s, view.is_congested = membership.path_delay_s, membership.is_congested
-            self._record_delays(
-                aggregator, membership.delays, max(now - membership.poll_sent_at, 0.0)
-            )
+            poll_delay_s = max(now - membership.poll_sent_at, 0.0)
+            view.overhead_s = poll_delay_s + membership.pacing_wait_s
+            self._record_delays(aggregator, membership.delays, poll_delay_s)
 
     def judge_links(self, roster: Roster, now: float) -> None:
         """Call at each poll."""
@@ -176,13 +180,10 @@ class Routing:
         count = self.linked.bit_length()
         receivers, is_connected = self._receivers[:count], unpack_flags(self.connected, count)
         is_enabled = unpack_flags(self.connected & roster.enabled, count)
-        self.delays.update_delays(
-            receivers["sample_s"],
-            receivers["delay_s"],
-            is_enabled,
-            roster.quorum,
-            has_aggregator=bool(self.assignments),
-        )
+        if is_enabled.any():
+            self.delays.update_delays(self._get_link_delays(count), is_enabled, roster.quorum, now)
+        else:
+            self.delays.record_empty_fleet(has_aggregator=bool(self.assignments))
         receivers["mean_s"] += _MEAN_WEIGHT * (receivers["sample_s"] - receivers["mean_s"])
         medians_s = [view.median_delay_s for view in self._views.values() if view.median_delay_s]
         lagging = self._find_lagging_primaries(now - self._judged_at)
@@ -230,6 +231,19 @@ class Routing:
             self._owners[ids] = node.number
             self._receivers["delay_s"][ids] = self._receivers["sample_s"][ids] = 0
         return True
+
+    def _get_link_delays(self, count: int) -> LinkDelays:
+        """Slow links are attributed to their aggregator, as far as its polls are slow too."""
+        receivers, owners = self._receivers[:count], self._owners[:count]
+        table_s = np.zeros((2, max(owners.max(), *self._views) + 1))
+        usual_s = median_low(view.median_delay_s or 0.0 for view in self._list_busy_views())
+        for key, view in self._views.items():
+            excess_s = max((view.median_delay_s or 0.0) - usual_s, 0)
+            steps_s = STEP_COUNT * self.silence.get_recent_delay_s(key)
+            table_s[:, key] = view.overhead_s, min(2 * excess_s, steps_s)
+        overheads_s, server_delays_s = table_s[:, owners]
+        samples_s, delays_s = receivers["sample_s"], receivers["delay_s"]
+        return LinkDelays(samples_s, delays_s, overheads_s, server_delays_s, self.path_delay_s)
 
     def _find_lagging_primaries(self, elapsed_s: float) -> int:
         """Update each `mean_delay_s`. Return the primaries of the aggregators that lag the most."""

@@ -27,7 +27,7 @@ from spectrum_watch.coordinator.routing import Routing
 from spectrum_watch.coordinator.solver_pool import SolverPool
 from spectrum_watch.coordinator.status_decider import StatusDecider
 from spectrum_watch.coordinator.tracing import Tracer
-from spectrum_watch.coordinator.window import MAIN_POLICY, RECOVERY_POLICY, Window
+from spectrum_watch.coordinator.window import MAIN_POLICY, RECOVERY_POLICY, CompletionLimit, Window
 from spectrum_watch.protocol.deadlines import is_old_frame
 from spectrum_watch.protocol.records import MapRecord, Status
 from spectrum_watch.protocol.traces import Stage
@@ -78,6 +78,7 @@ class Scheduler:
         self._recovery_jobs: list[Job] = []
         self._recovery_allowance = 0.0
         self._window = Window(configuration, MAIN_POLICY)
+        self._limit = CompletionLimit(configuration)
         self._recovery_window = Window(configuration, RECOVERY_POLICY)
         self._log_capacity = configuration.measurement_log_frames
         self._statuses = StatusDecider(self._band.frame_period_ms / 1000, last_record)
@@ -94,6 +95,10 @@ class Scheduler:
         if job is None or job in self.dispatcher.without_quorum:
             return False
         return job.is_late(self._budget_s, now)
+
+    def get_change_frame(self, cluster_time: float) -> int:
+        """Return the first frame that has neither begun nor opened."""
+        return max(self.next_frame, self._band.get_frame(cluster_time) + 1)
 
     def run_tick(
         self, cluster_time: float, end_frame: int, saved_end_frame: int, now: float
@@ -113,6 +118,7 @@ class Scheduler:
             self._outage_timer.record_quorum(self._jobs[0])
         self._collect_recovered_maps(now)
         self._drop_future_jobs(end_frame + self._band.get_frame(self._budget_s) + 1)
+        self._changes.rewind_changes(self.get_change_frame(cluster_time))
         self._adapt_windows(now)
         self._open_live_frames(cluster_time, end_frame, now)
         self._open_recovery_frames(end_frame, saved_end_frame, now)
@@ -143,6 +149,7 @@ class Scheduler:
             self.dispatcher.remove_job(job)
             self._statuses.pool_live_result(job, now)
             self._finished.append(job)
+            self._limit.record_completion()
             if job.result:
                 self._outage_timer.record_quorum(job)
         if self._jobs:
@@ -156,12 +163,14 @@ class Scheduler:
                 self._recovery_jobs.append(job)
                 continue
             self.dispatcher.remove_job(job)
+            self._limit.record_completion()
             if job.roster == self.backfill.get_roster(job.frame):
                 self.backfill.add_result(self.quiet_levels.classify_map(record, job.levels))
 
     def _adapt_windows(self, now: float) -> None:
         queueing_s, recovery_count = self._routing.answer_queueing_s, len(self._recovery_jobs)
         self._window.record_tick(queueing_s, len(self._jobs) + recovery_count)
+        self._window.limit_size(self._limit.advance_tick(queueing_s))
         ended_at = self._jobs[0].ended_at if self._jobs else now
         is_delayed = ended_at is None or now - ended_at > DELAYED_BUDGET_FRACTION * self._budget_s
         may_shrink = is_delayed and not self._follows_insufficient
@@ -258,11 +267,13 @@ class Scheduler:
                 self._close_job(job, now, is_recoverable=False)
         elif job.is_recovery:
             self._await_recovery_quorum(job, shortfall, now)
-        elif is_overdue and job is self._jobs[0] and routing.assignments:
-            usable = routing.connected & job.roster.enabled & ~job.duplicates
-            radios = usable & self._health.sending, usable & self._health.with_radio
-            if self._outage_timer.is_expired(job, *radios, routing.delays):
-                self._expire_job(job, now)
+        elif (
+            is_overdue
+            and job is self._jobs[0]
+            and routing.assignments
+            and self._outage_timer.is_expired(job, routing, self._health, now)
+        ):
+            self._expire_job(job, now)
 
     def _await_recovery_quorum(self, job: Job, shortfall: Shortfall, now: float) -> None:
         replies, since = job.replies, job.overdue_since

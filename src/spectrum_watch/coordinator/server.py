@@ -6,7 +6,7 @@ from contextlib import closing
 
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.coordinator.machine import Coordinator
-from spectrum_watch.replication.process_clock import ProcessClock
+from spectrum_watch.transport.process_clock import ProcessClock
 from spectrum_watch.transport.server import Server
 
 

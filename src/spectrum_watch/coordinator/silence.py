@@ -22,7 +22,7 @@ class SilenceDetector:
         """Each peer's longest recent delay, which decays."""
         self._late_at: dict[int, float] = {}
         """When each peer's delay last exceeded `min_timeout_s`."""
-        self._judged_at = 0.0
+        self._judged_at = self.usual_delay_s = 0.0
         self.responsive: frozenset[int] = frozenset()
         """The peers that have answered, and have not been silent since."""
 
@@ -60,8 +60,8 @@ class SilenceDetector:
         for peer in self._peaks_s:
             self._peaks_s[peer] *= decay
             self._record_delay(peer, now)
-        usual_s = median_low(self._peaks_s.values() or [0.0])
-        self.timeout_s = self.min_timeout_s + PEER_DELAY_FACTOR * usual_s
+        self.usual_delay_s = median_low(self._peaks_s.values() or [0.0])
+        self.timeout_s = self.min_timeout_s + PEER_DELAY_FACTOR * self.usual_delay_s
         max_timeout_s = MAX_TIMEOUT_FACTOR * self.min_timeout_s
         if any(self._late_at[peer] < now - max_timeout_s for peer in self.responsive):
             self.timeout_s = min(self.timeout_s, max_timeout_s)

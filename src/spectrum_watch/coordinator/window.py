@@ -12,6 +12,9 @@ MAX_WINDOW_SIZE = 512
 """More frames would overflow the receivers' caches of measurements."""
 GROWTH_SPEED = 3
 """In frames per frame period."""
+SPARE_BUDGETS = 2
+"""The window exceeds the frames in flight by no more than end in this time, and its minimum."""
+IDLE_QUEUEING_BUDGETS = 0.25
 BASELINE_FACTOR = 1.25
 BASELINE_BUDGETS = 2.5
 """The time constant with which the baseline falls."""
@@ -31,6 +34,31 @@ MAIN_POLICY = Policy(32, 1, 2.5)
 RECOVERY_POLICY = Policy(8, 0.025, 0.25)
 
 
+class CompletionLimit:
+    """While the fleet queues, no more frames are in flight than it has recently completed.
+
+    Frames that await their key frames or a solver cause no queueing yet, so a `Window` alone
+    overshoots. The limit reaches `MAX_WINDOW_SIZE` at real time, so it binds only an overload.
+    """
+
+    def __init__(self, configuration: Configuration) -> None:
+        timing = configuration.timing
+        frames_per_tick = timing.tick_period_ms / configuration.band.frame_period_ms
+        self._decay = math.exp(-frames_per_tick / MAX_WINDOW_SIZE)
+        self._idle_queueing_s = IDLE_QUEUEING_BUDGETS * timing.latency_budget_ms / 1000
+        self._completed_count = 0.0
+
+    def record_completion(self) -> None:
+        self._completed_count += 1
+
+    def advance_tick(self, queueing_s: float) -> float:
+        """Return the limit."""
+        self._completed_count *= self._decay
+        if queueing_s <= self._idle_queueing_s:
+            return MAX_WINDOW_SIZE
+        return MAIN_POLICY.min_size + self._completed_count
+
+
 class Window:
     """Shrinks while its frames make the median task queue for too long, and grows otherwise.
 
@@ -48,10 +76,16 @@ class Window:
         self._baseline_weight = 1 - math.exp(-tick_budgets / BASELINE_BUDGETS)
         self._min_size = self._size = max(policy.min_size, self._increment)
         self._baseline_s = 0.0
+        self._spare_count = (
+            SPARE_BUDGETS * timing.latency_budget_ms / configuration.band.frame_period_ms
+        )
 
     @property
     def size(self) -> int:
         return int(self._size)
+
+    def limit_size(self, max_size: float) -> None:
+        self._size = max(min(self._size, max_size), self._min_size)
 
     def record_tick(self, queueing_s: float, frame_count: int, *, may_shrink: bool = True) -> None:
         """`frame_count` of its frames are in flight."""
@@ -62,4 +96,5 @@ class Window:
         if may_shrink and queueing_s > BASELINE_FACTOR * self._baseline_s + self._max_added_s:
             self._size = max(self._factor * min(self._size, frame_count), self._min_size)
         else:
-            self._size = min(self._size + self._increment, MAX_WINDOW_SIZE)
+            limit = min(frame_count + self._min_size + self._spare_count, MAX_WINDOW_SIZE)
+            self._size = min(self._size + self._increment, limit)

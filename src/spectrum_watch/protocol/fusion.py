@@ -112,6 +112,8 @@ class Orders(Message, frozen=True, tag=20):
     """The `first_task_id` of each attempt that needs no further answer."""
     generation: Number = 0
     """A new value closes all of this solver's earlier orders."""
+    sent_at: float | None = None
+    """By the solver's monotonic clock."""
 
 
 class Request(Message, frozen=True, tag=21):
@@ -138,7 +140,8 @@ class Sums(Message, frozen=True, tag=23):
     returned: list[tuple[Number, bytes]]
     """(task id, bitmap of the receivers that this aggregator can no longer ask)."""
     generation: Number = 0
-    """That of the latest `Orders`."""
+    orders_sent_at: float | None = None
+    """These two are those of the latest `Orders`. Release 1.0.0 does not send the second."""
 
 
 Counters = Annotated[
@@ -227,6 +230,8 @@ class Membership(Message, frozen=True, tag=26):
     """The median of the receiver links' shortest recent round trips."""
     clock: ClockReading | None = None
     """Of the aggregator and its receivers."""
+    pacing_wait_s: Duration = 0.0
+    """The median of the waits for a tick that `delays` include."""
 
 
 class OpenFrames(Message, frozen=True, tag=27):

@@ -2,11 +2,19 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
+from typing import NamedTuple
 
 from spectrum_watch.configuration import Configuration, NodeId
 from spectrum_watch.protocol.framing import Message
 
 LINK_PROBLEM_PREFIX = "no link to "
+
+
+class ProcessTimes(NamedTuple):
+    monotonic_s: float
+    running_s: float
+    runnable_s: float
+    """Running, or waiting for a CPU."""
 
 
 class StateMachine(ABC):
@@ -28,6 +36,10 @@ class StateMachine(ABC):
         self.peer_refusals: dict[NodeId, str] = {}
         """Why the handshakes with each of these nodes fail, or why dialing it has failed for longer
         than a restart takes. A driver maintains it."""
+
+    def get_peer_round_trip_s(self) -> float:
+        """Return how long its typical peer takes to answer. A driver's link timeout exceeds it."""
+        return 0.0
 
     def list_link_problems(self) -> list[str]:
         refusals = sorted(self.peer_refusals.items())

@@ -100,6 +100,8 @@ class NoQuorum(Message, frozen=True, tag=85):
     attempt: Number
     replies: EncodedReplies
     is_overdue: bool
+    is_timed_out: bool = False
+    """Whether the pending receivers have had the task for `RECOVERY_ROUND_COUNT` rounds."""
 
 
 class Solved(Message, frozen=True, tag=86):

@@ -17,7 +17,7 @@ from spectrum_watch.configuration import Configuration, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.log_window import LogWindow
-from spectrum_watch.protocol.machine import StateMachine
+from spectrum_watch.protocol.machine import ProcessTimes, StateMachine
 from spectrum_watch.protocol.reads import Segment
 from spectrum_watch.protocol.records import MapRecord, decode_record, encode_record
 from spectrum_watch.protocol.replication import (
@@ -42,7 +42,6 @@ from spectrum_watch.replication.cluster_clock import ClusterClock
 from spectrum_watch.replication.quorum import compute_majority, is_quorum
 from spectrum_watch.replication.responsiveness import (
     TIMEOUT_PER_DELAY,
-    ProcessTimes,
     ResponsivenessMonitor,
     read_idle_times,
 )

@@ -8,8 +8,8 @@ import math
 from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
-from typing import NamedTuple
 
+from spectrum_watch.protocol.machine import ProcessTimes
 from spectrum_watch.protocol.replication import MAX_SLOWDOWN, Responsiveness
 
 INTERVAL_COUNT = 3
@@ -22,13 +22,6 @@ TOLERATED_SLOWDOWN = 2
 TIMEOUT_PER_DELAY = 3
 MAX_BUSY_S = 0.9
 BUSY_DECAY_S = 10.0
-
-
-class ProcessTimes(NamedTuple):
-    monotonic_s: float
-    running_s: float
-    runnable_s: float
-    """Running, or waiting for a CPU."""
 
 
 def read_idle_times(now: float) -> ProcessTimes:

@@ -12,11 +12,13 @@ from spectrum_watch.protocol.bitmaps import decode_bitmap, encode_bitmap
 from spectrum_watch.protocol.deadlines import (
     BACKLOG_ROUND_COUNT,
     EXTENDED,
+    LIVE_ROUND_COUNT,
     NORMAL,
     RECOVERY_ROUND_COUNT,
     SHORT,
     WAITS,
     Wait,
+    is_old_frame,
 )
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import Outcome
@@ -36,9 +38,11 @@ from spectrum_watch.solver.exclusion_budget import (
     MAX_CUTOFF_MISSING_FRACTION,
     Cutoff,
     ExclusionBudget,
+    create_deadline_budget,
     create_mismatch_budget,
     create_participation_budget,
 )
+from spectrum_watch.solver.round_timer import RoundTimer
 
 PLANNING_FRACTION = 0.8
 """Of the awaited receivers. Fewer give more third iterations, and more take longer."""
@@ -69,6 +73,9 @@ class Context:
     suspects: dict[Wait, int] = field(default_factory=dict)
     mismatch_budget: ExclusionBudget = field(default_factory=create_mismatch_budget)
     participation_budget: ExclusionBudget = field(default_factory=create_participation_budget)
+    deadline_budget: ExclusionBudget = field(default_factory=create_deadline_budget)
+    confirmed_time: float = -math.inf
+    """See `round_timer.py`."""
     cutoff: Cutoff = field(default_factory=Cutoff)
     evaluation_count: int = 0
 
@@ -115,8 +122,14 @@ class Attempt:
         """Whether it plans from part of the answers, which costs CPU time but saves waiting."""
         return self._wait is NORMAL and not self._context.view.is_behind
 
+    @property
+    def timer(self) -> RoundTimer | None:
+        return self.exchanges[-1].timer if self.exchanges else None
+
     def advance(self, now: float) -> float:
         """Act on the replies so far. Return the latest time for the next call."""
+        if self._wait is NORMAL and is_old_frame(now - self._ended_at, self._context.budget_s):
+            self._is_old, self._wait = True, None
         if not self.exchanges:
             self._ask_first_query(now)
         exchange = self.exchanges[-1]
@@ -130,7 +143,7 @@ class Attempt:
         if exchange.replies.contributors.bit_count() < self.order.quorum:
             return self._await_quorum(exchange, now)
         if exchange.quorum_at is None:
-            exchange.quorum_at, exchange.quorum_round = now, self._context.view.pace.round_count
+            exchange.quorum_at, exchange.timer = now, None
         if self._shortfall:
             self._report_plan(exchange, None)
         if is_audit(exchange.query):
@@ -170,7 +183,10 @@ class Attempt:
         deadline = self._get_deadline(NORMAL, exchange)
         is_expected = (replies.contributors | replies.expected).bit_count() >= quorum
         if now >= deadline or not is_expected or self._shortfall:
-            shortfall = NoQuorum(self.order.attempt, replies.encode(), now >= deadline)
+            is_timed_out = now >= deadline and self._check_timer(exchange, now)
+            shortfall = NoQuorum(
+                self.order.attempt, replies.encode(), now >= deadline, is_timed_out
+            )
             if shortfall != self._shortfall:
                 self._shortfall = shortfall
                 self.outbox.append(shortfall)
@@ -178,10 +194,9 @@ class Attempt:
 
     def _await_audit(self, audit: Exchange, now: float) -> float:
         """An audit only decides the status, so the search before it keeps its contributors."""
-        deadline = (
-            self._get_deadline(SHORT, audit) if self._wait else self._get_wait_end(audit, now)
-        )
-        if self._get_awaited_receivers(audit) and now < deadline:
+        deadline = self._get_deadline(SHORT, audit) if self._wait else math.inf
+        is_overdue = now >= deadline if self._wait else self._check_timer(audit, now)
+        if self._get_awaited_receivers(audit) and not is_overdue:
             self._enter_stage(Stage.STRAGGLERS, now)
             return deadline
         self.exchanges.insert(-1, self.exchanges.pop())
@@ -191,38 +206,58 @@ class Attempt:
     def _await_stragglers(self, exchange: Exchange, now: float) -> float:
         awaited, budget = self._get_awaited_receivers(exchange), self._context.participation_budget
         count, missing_count = exchange.replies.contributors.bit_count(), awaited.bit_count()
-        deadline, short_deadline = self._get_wait_end(exchange, now), math.inf
+        deadline = short_deadline = math.inf
         if self._wait is NORMAL:
-            short_deadline = self._get_deadline(SHORT, exchange)
+            deadline, short_deadline = (self._get_deadline(x, exchange) for x in (NORMAL, SHORT))
+        is_timed_out = (self._wait is not NORMAL or now >= deadline) and self._check_timer(
+            exchange, now
+        )
         missing_fraction = missing_count / (count + missing_count)
         cutoff_time = self._get_cutoff_time(exchange, missing_fraction)
         is_overdue = now >= short_deadline
-        is_due = not awaited or now >= deadline
+        is_due = not awaited or now >= deadline or is_timed_out
         is_due |= is_overdue and budget.can_afford(missing_fraction)
         fraction = PLANNING_FRACTION if len(self.exchanges) == 1 else LATER_PLANNING_FRACTION
         # A later query is planned for all receivers, so it may fail only because some are missing.
         may_plan = 1 - missing_fraction >= fraction or (is_overdue and len(self.exchanges) == 1)
-        if is_due or now >= cutoff_time:
+        silent = awaited & ~exchange.replies.outcomes[Outcome.IMMINENT]
+        excluded_fraction = silent.bit_count() / (count + missing_count)
+        may_finish = is_timed_out or self._can_exclude(exchange, silent, excluded_fraction)
+        if (is_due or now >= cutoff_time) and (may_finish or not self._result):
             self._evaluate_answers(
                 exchange, awaited, now, is_early=not is_due, may_plan=is_due or may_plan
             )
-            if self._result:
+            if self._result and may_finish:
                 self._enter_stage(Stage.VERIFICATION, now)
-                self._finish_frame(exchange, self._result, missing_fraction, now)
+                self._finish_frame(exchange, self._result, missing_fraction, is_timed_out, now)
                 if self.is_solved:
+                    self._context.deadline_budget.record_map(excluded_fraction * (not is_timed_out))
                     return math.inf
-                deadline = deadline if now < deadline else self._get_deadline(EXTENDED, exchange)
         elif self.is_hurried and not exchange.evaluated_count and may_plan:
             self._evaluate_answers(exchange, awaited, now, is_early=True, may_plan=True)
         if exchange is self.exchanges[-1]:
             self._enter_stage(Stage.STRAGGLERS, now)
             self._timeline.awaited = awaited
+        times = [deadline, short_deadline, cutoff_time]
         if postponed := awaited & exchange.replies.postponed:
             if now >= self._repeat_time:
                 self._repeat_time = now + self._context.budget_s
                 exchange.repeat_receivers(postponed)
-            deadline = min(deadline, self._repeat_time)
-        return min(deadline, *(x if x > now else math.inf for x in (short_deadline, cutoff_time)))
+            times.append(self._repeat_time)
+        return min((time for time in times if time > now), default=math.inf)
+
+    def _can_exclude(self, exchange: Exchange, silent: int, fraction: float) -> bool:
+        """Return whether a deadline may exclude `silent`, which is `fraction` of the receivers.
+
+        It may not if their peers were slow too, or if their answers may be at a server.
+        """
+        assert exchange.quorum_at is not None
+        context = self._context
+        return not silent or (
+            exchange.quorum_at - exchange.asked_at <= context.budget_s
+            and not silent & ~exchange.covered
+            and context.deadline_budget.can_afford(fraction)
+        )
 
     def _get_cutoff_time(self, exchange: Exchange, missing_fraction: float) -> float:
         """Return from when the frame may end without the slowest `missing_fraction`, if at all."""
@@ -240,14 +275,16 @@ class Attempt:
     def get_report_time(self, exchange: Exchange) -> float:
         """Return from when the answers to `exchange` are needed although some are missing."""
         cutoff_time = self._get_cutoff_time(exchange, MAX_CUTOFF_MISSING_FRACTION / 2)
-        return min(exchange.asked_at + self._context.view.round_trip_s, cutoff_time)
+        return min(exchange.reported_at, cutoff_time)
 
     def _get_awaited_receivers(self, exchange: Exchange) -> int:
         replies, context = exchange.replies, self._context
         if self._wait is None:
             awaited = replies.expected | replies.postponed & context.sending
             return awaited & context.paced[self.order.is_recovery]
-        awaited = replies.expected & ~replies.outcomes[Outcome.DELAYED]
+        awaited, delayed = replies.expected, replies.outcomes[Outcome.DELAYED]
+        if delayed and (replies.contributors & ~delayed).bit_count() >= self.order.quorum:
+            awaited &= ~delayed  # Otherwise the frame was asked early, and no radio is behind.
         return awaited & context.connected & ~context.suspects[self._wait]
 
     def _get_available_receivers(self) -> int:
@@ -256,13 +293,16 @@ class Attempt:
         paced = context.paced[self.order.is_recovery] if self._is_old else 0
         return self._enabled & (context.connected | paced)
 
-    def _get_wait_end(self, exchange: Exchange, now: float) -> float:
-        """For an old frame this is a lower bound, since a round takes at least the budget."""
-        if self._wait:
-            return self._get_deadline(self._wait, exchange)
-        count = RECOVERY_ROUND_COUNT if self.order.is_recovery else BACKLOG_ROUND_COUNT
-        remaining_count = exchange.quorum_round + count - self._context.view.pace.round_count
-        return now + math.ceil(remaining_count) * self._context.budget_s
+    def _check_timer(self, exchange: Exchange, now: float) -> bool:
+        """Return whether the rounds of `exchange` have passed. The first call starts them."""
+        context = self._context
+        if exchange.timer is None:
+            count = BACKLOG_ROUND_COUNT if self._is_old else LIVE_ROUND_COUNT
+            if self.order.is_recovery or exchange.quorum_at is None:
+                count = RECOVERY_ROUND_COUNT
+            exchange.timer = RoundTimer(count, exchange.reported_at)
+        current_round = context.view.pace.round_count
+        return exchange.timer.check_expiry(current_round, context.confirmed_time, now)
 
     def _get_deadline(self, wait: Wait, exchange: Exchange) -> float:
         round_trip_s, asked_at = self._context.view.round_trip_s, exchange.asked_at
@@ -306,7 +346,12 @@ class Attempt:
         return [item.iteration for item in self.exchanges if item.iteration]
 
     def _finish_frame(
-        self, exchange: Exchange, result: Occupancy, missing_fraction: float, now: float
+        self,
+        exchange: Exchange,
+        result: Occupancy,
+        missing_fraction: float,
+        is_timed_out: bool,
+        now: float,
     ) -> None:
         """Report `result`, unless the healthy receivers that it lacks must be awaited."""
         context, first = self._context, find_first_exchange(self.exchanges).replies
@@ -317,7 +362,7 @@ class Attempt:
         if (
             self._wait is NORMAL
             and exchange.replies.silent & healthy
-            and now < self._get_deadline(EXTENDED, exchange)
+            and not is_timed_out
             and not context.mismatch_budget.can_afford(
                 probability, uses_reserve=now >= short_deadline
             )
@@ -349,6 +394,7 @@ class Attempt:
     def _ask_query(self, query: AnyQuery | None, asked: int, now: float) -> None:
         is_live = query is not None and not self.order.is_recovery
         exchange = Exchange(next(self._context.task_ids), query, is_live, max(now, self._ended_at))
+        exchange.reported_at = exchange.asked_at + self._context.view.round_trip_s
         exchange.add_receivers(asked)
         self.exchanges.append(exchange)
         self._enter_stage(Stage.QUORUM if len(self.exchanges) > 1 else Stage.MEASUREMENT, now)

@@ -12,6 +12,7 @@ from spectrum_watch.recovery.planner import get_preview_fraction
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import decode_sum
+from spectrum_watch.solver.round_timer import RoundTimer
 
 
 @dataclass(slots=True, eq=False)
@@ -30,10 +31,14 @@ class Exchange:
     routes: dict[int, int] = field(default_factory=dict)
     """Disjoint sets of pending receivers, by the aggregator that is asking them. Only that one's
     sum can add a receiver, and only once."""
+    covered: int = 0
+    """The receivers whose aggregators have sent a sum. The others' answers may be at a server."""
     iteration: AnyIteration | None = None
     quorum_at: float | None = None
-    quorum_round: float = 0.0
-    """`Pace.round_count` at `quorum_at`."""
+    reported_at: float = 0.0
+    """From when the aggregators hold no answer to its first orders."""
+    timer: RoundTimer | None = None
+    """Of the wait for a quorum, and then of that for the other receivers."""
     evaluated_count: int = 0
     """How many contributors it had when it was last evaluated."""
     is_previewed: bool = False
@@ -69,6 +74,7 @@ class Exchange:
     def add_sum(self, shape: Shape, aggregator: int, contributors: int, data: bytes) -> bool:
         """Return False if the sum is refused. It cannot be taken apart, so all of it is."""
         is_routed = not contributors & ~self.routes.get(aggregator, 0)
+        self.covered |= self.routes.get(aggregator, 0)
         self.remove_routes(aggregator, contributors)
         if not (is_routed and self.query):
             return False

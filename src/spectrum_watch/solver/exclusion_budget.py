@@ -14,6 +14,9 @@ MEAN_MISSING_FRACTION, MAX_MISSING_FRACTION = 0.012, 0.007
 the receivers on `field` links."""
 RESERVED_MISSING_FRACTION = 0.4
 """The part of the participation budget that only a frame at its cutoff may spend."""
+MEAN_EXCLUDED_FRACTION, MAX_EXCLUDED_FRACTION = 0.014, 2.0
+"""Of the awaited receivers that any deadline excludes, so that participation stays over 0.985.
+The capacity covers the time in which receivers that have just stopped are not yet suspect."""
 MAX_CUTOFF_MISSING_FRACTION = 0.15
 CUTOFF_QUANTILE, CUTOFF_SAMPLE_COUNT = 0.85, 64
 
@@ -52,6 +55,10 @@ class Cutoff:
 
 def create_mismatch_budget() -> ExclusionBudget:
     return ExclusionBudget(MEAN_CHANGE_PROBABILITY, 1.0, RESERVED_CHANGED_MAP_COUNT)
+
+
+def create_deadline_budget() -> ExclusionBudget:
+    return ExclusionBudget(MEAN_EXCLUDED_FRACTION, MAX_EXCLUDED_FRACTION)
 
 
 def create_participation_budget() -> ExclusionBudget:

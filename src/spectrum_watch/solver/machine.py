@@ -32,6 +32,9 @@ class _AggregatorLink:
     is_in_view: bool = False
     generation: int = 0
     unanswered_since: float = math.inf
+    sent_at: float = -math.inf
+    confirmed_time: float = -math.inf
+    """The `Orders.sent_at` that it was last sent, and that it last echoed."""
     withdrawn: int = 0
     orders: list[Order] = field(default_factory=list)
     closed: list[int] = field(default_factory=list)
@@ -57,6 +60,8 @@ class Solver(StateMachine):
         self._has_new_view = False
         self._fleet_state: object = None
         """The parts of the last view on which old frames depend, unless a receiver was returned."""
+        self._awaited_time = -math.inf
+        """The latest time whose confirmation a `RoundTimer` awaits."""
         self._attempts: dict[int, Attempt] = {}
         self._results = UnsavedResults()
         self._tasks: dict[int, tuple[Attempt, Exchange]] = {}
@@ -107,6 +112,7 @@ class Solver(StateMachine):
         if self._has_new_view:
             self._has_new_view = False
             self._follow_view(context.view)
+            self._follow_timers(context, now)
         while self._timers and self._timers[0][0] <= now:
             wake_time, key = heapq.heappop(self._timers)
             if self._wake_times.get(key) == wake_time:
@@ -114,9 +120,13 @@ class Solver(StateMachine):
                 self._mark_ready(self._attempts[key])
         self._advance_attempts(context, now)
         for number, link in self._links.items():
-            if link.orders or link.withdrawn or (link.closed and not self._attempts):
+            is_probed = link.is_in_view and link.sent_at <= link.confirmed_time < self._awaited_time
+            if link.orders or link.withdrawn or is_probed or (link.closed and not self._attempts):
                 self._send_orders(context.view, number, link, now)
         return now if self._ready else self._timers[0][0] if self._timers else math.inf
+
+    def get_peer_round_trip_s(self) -> float:
+        return self._context.view.round_trip_s if self._context else 0.0
 
     def _advance_attempts(self, context: Context, now: float) -> None:
         batch_count = 0
@@ -162,7 +172,7 @@ class Solver(StateMachine):
             link.is_in_view = number in view.assignments
             link.assigned = self._assignments[number] = assigned
         pace = view.pace
-        state = view.assignments, pace.backlog, pace.recovery, pace.sending, int(pace.round_count)
+        state = view.assignments, pace.backlog, pace.recovery, pace.sending
         has_changed, self._fleet_state = state != self._fleet_state, state
         for key, attempt in list(self._attempts.items()):
             if attempt.order.frame < view.saved_end_frame and not attempt.order.is_recovery:
@@ -170,14 +180,27 @@ class Solver(StateMachine):
             elif has_changed or attempt.order.end_delay_s is not None:
                 self._mark_ready(attempt)
 
+    def _follow_timers(self, context: Context, now: float) -> None:
+        links = [self._links.get(number) for number in context.view.assignments]
+        times = [link.confirmed_time if link else -math.inf for link in links]
+        context.confirmed_time = min(times, default=context.confirmed_time)
+        for attempt in self._attempts.values():
+            if timer := attempt.timer:
+                if timer.is_due(context.view.pace.round_count, context.confirmed_time):
+                    self._mark_ready(attempt)
+                elif timer.awaited_time <= now:
+                    self._awaited_time = max(self._awaited_time, timer.awaited_time)
+
     def _remove_routes(self, aggregator: int) -> None:
         self._fleet_state = None
         for _, exchange in self._tasks.values():
             exchange.routes.pop(aggregator, None)
 
     def _add_sums(self, aggregator: int, message: Sums) -> None:
-        self._links[aggregator].unanswered_since = math.inf
-        if message.generation != self._links[aggregator].generation:
+        link, sent_at = self._links[aggregator], message.orders_sent_at
+        link.unanswered_since = math.inf
+        link.confirmed_time = link.sent_at if sent_at is None else sent_at
+        if message.generation != link.generation:
             return
         for task_id, bitmap, data in message.sums:
             if task := self._tasks.get(task_id):
@@ -192,7 +215,7 @@ class Solver(StateMachine):
             self._fleet_state = None
             if task := self._tasks.get(task_id):
                 task[1].remove_routes(aggregator, receivers := decode_bitmap(bitmap))
-                if receivers & ~self._links[aggregator].assigned:  # Otherwise await a new view.
+                if receivers & ~link.assigned:  # Otherwise await a new view.
                     self._mark_ready(task[0])
 
     def _mark_ready(self, attempt: Attempt) -> None:
@@ -244,9 +267,9 @@ class Solver(StateMachine):
 
     def _send_orders(self, view: View, number: int, link: _AggregatorLink, now: float) -> None:
         withdrawn = encode_bitmap(link.withdrawn)
-        orders = Orders(view.epoch, withdrawn, link.orders, link.closed, link.generation)
+        orders = Orders(view.epoch, withdrawn, link.orders, link.closed, link.generation, now)
         self.send(NodeId(Role.AGGREGATOR, number), orders)
-        link.withdrawn, link.orders, link.closed = 0, [], []
+        link.withdrawn, link.orders, link.closed, link.sent_at = 0, [], [], now
         link.unanswered_since = min(link.unanswered_since, now)
 
     def _remove_attempt(self, key: int) -> None:

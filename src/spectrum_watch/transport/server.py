@@ -35,6 +35,8 @@ from spectrum_watch.protocol.settings import (
 from spectrum_watch.transport import sockets, tls
 from spectrum_watch.transport.dialer import Dialer
 from spectrum_watch.transport.link import Link, TlsLink
+from spectrum_watch.transport.link_timeout import LinkTimeout
+from spectrum_watch.transport.process_clock import ProcessClock
 from spectrum_watch.transport.setting_fetcher import SettingFetcher
 from spectrum_watch.transport.settings import SettingStore
 from spectrum_watch.transport.stop_signals import StopSignals
@@ -81,6 +83,8 @@ class Server:
             settings=self.settings.in_force,
         )
         self._link_timeout_s = configuration.timing.link_timeout_ms / 1000
+        self._process_clock = ProcessClock()
+        self._link_timeout = LinkTimeout(self._link_timeout_s, self._process_clock.read_times(0.0))
         self._epoll = select.epoll()
         self.links: dict[int, Link] = {}
         self.maintenance_time = self._maintained_at = self._warned_at = time.monotonic()
@@ -127,6 +131,7 @@ class Server:
         for listener in self._listeners.values():
             listener.close()
         self._epoll.close()
+        self._process_clock.close()
         self.settings.close()
 
     def step(self, timeout_s: float = 0) -> float:
@@ -455,13 +460,18 @@ class Server:
         interval = self._link_timeout_s / 4
         was_paused = now - self._maintained_at > 2 * interval  # Then silence proves nothing.
         self._maintained_at, self.maintenance_time = now, now + 1.2 * interval
+        times, round_trip_s = (
+            self._process_clock.read_times(now),
+            self.machine.get_peer_round_trip_s(),
+        )
+        timeout_s = self._link_timeout.compute_timeout_s(times, round_trip_s)
         for link in list(self.links.values()):
             # A peer that is unreachable must be redialed soon; one that is busy gets longer.
             is_handshaking = link.peer is None and not link.is_connecting
-            timeout = HANDSHAKE_TIMEOUT_S if is_handshaking else self._link_timeout_s
+            timeout = max(HANDSHAKE_TIMEOUT_S * is_handshaking, timeout_s)
             if now - link.received_at > timeout and not was_paused:
                 self.machine.counters["link_timeouts"] += 1
-                self.close_link(link, TimeoutError(f"silent for {timeout} s"), now)
+                self.close_link(link, TimeoutError(f"silent for {timeout:.1f} s"), now)
             elif link.peer is not None and self.configuration.is_removed(link.peer):
                 self.close_link(link, ConnectionAbortedError("removed from the cluster"), now)
             elif link.peer is not None and now - link.sent_at >= interval / 2:

@@ -4,7 +4,7 @@ import os
 import time
 from contextlib import suppress
 
-from spectrum_watch.replication.responsiveness import ProcessTimes
+from spectrum_watch.protocol.machine import ProcessTimes
 
 _SCHEDULER_STATISTICS = "/proc/self/schedstat"
 _MAX_STATISTICS_BYTES = 64
@@ -24,6 +24,7 @@ class ProcessClock:
     def close(self) -> None:
         if self._descriptor is not None:
             os.close(self._descriptor)
+            self._descriptor = None
 
     def read_times(self, _now: float) -> ProcessTimes:
         """Return the main thread's times at this call, which is later than the step's `_now`."""
