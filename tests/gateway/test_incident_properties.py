@@ -226,7 +226,7 @@ def test_each_alerts_incident_holds_its_listing(tmp_path_factory, seed):
             assert totals.start_frame <= item.frame < totals.end_frame, key
 
 
-def test_alert_keeps_its_incident_when_a_hopper_takes_the_same_id_elsewhere(tmp_path):
+def index_log_with_a_shared_id(tmp_path):
     """The hopping incident's first hop turns out to be the end of a carrier."""
     log = RecoveringLog()
     for index in range(12):
@@ -238,6 +238,17 @@ def test_alert_keeps_its_incident_when_a_hopper_takes_the_same_id_elsewhere(tmp_
     add_frames(log, 10)
     reader = build_index(log, tmp_path)
     (alert,) = [item for item in list_alerts(reader) if item["first_channel"] == 60]
+    return log, reader, alert
+
+
+@pytest.mark.xfail(strict=True, reason="a hopping incident has the id of its first hop's alert")
+def test_alert_id_without_its_prefix_names_no_other_incident(tmp_path):
+    log, reader, alert = index_log_with_a_shared_id(tmp_path)
+    assert find_incident(reader, alert["id"], log.end_frame).first_channel == 60
+
+
+def test_alert_keeps_its_incident_when_a_hopper_takes_the_same_id_elsewhere(tmp_path):
+    log, reader, alert = index_log_with_a_shared_id(tmp_path)
     assert find_incident(reader, alert["id"], log.end_frame).first_channel == 40
     incident = find_alert_incident(reader, alert)
     assert incident.first_channel == 60
