@@ -9,6 +9,9 @@ token hashes, and parts of snapshots.
 
 **Fix.** The manifest has a fixed list of measured fields. Records are [redacted, and the holders sign that](../../decisions/map-log/redacted-evidence.md).
 
+The first version let anyone forge maps, as another tester (a model) showed within the hour. An unsigned redaction could claim the genuine hash and carry that hash's
+checkpoint, which the audit accepted before it judged the redaction. The order is now the reverse.
+
 **Cost.** Bundle version 5, and two messages in protocol 10. See the decision.
 
 **Tests.** `tests/gateway/test_redacted_evidence.py`, `tests/stored_formats/test_redacted_bundle.py`.

@@ -20,7 +20,7 @@ The webhook saves its position up to twice a second. Those attachments, and the 
 
 **Cost.**
 
-- A redacted record takes one round trip to a majority, and about 2.5 kB. The export needs that majority, on a release after 1.0.0.
+- A redacted record takes one round trip to a majority, and about 2.2 kB. The export needs that majority, on a release after 1.0.0.
 - A holder accepts messages of 32 MiB from a gateway, instead of 256 KiB.
 - The first line has the version, so the records are searched first: 25,000 frames take 0.49 to 0.59 s instead of 0.39 to 0.40 s (six runs each, in one process). Over 30,000 frames
   the search is skipped and the version is 5: 55,000 frames take 0.85 s as before.

@@ -67,15 +67,18 @@ class CheckpointAudit:
         self._positions: deque[tuple[int, bytes]] = deque(maxlen=MAX_CHECKPOINT_DISTANCE)
         self._gaps: list[range] = []
 
-    def add_entry(self, entry: Entry) -> None:
+    def add_entry(self, entry: Entry, redaction: list[RedactionSignature] | None = None) -> bool:
+        """Return whether its `hash` follows from it, by computation or by a signed `redaction`.
+
+        Otherwise no checkpoint of that hash or a later one covers it, or the records before it.
+        That includes the checkpoint that it carries, so the redaction is judged first.
+        """
+        is_linked = redaction is None or self._check_redaction(entry, redaction)
         self._positions.appendleft((entry.record.end_frame, entry.hash))
         self.add_checkpoint(entry.record.checkpoint, is_required=False)
+        return is_linked
 
-    def add_redaction(self, entry: Entry, signatures: list[RedactionSignature]) -> bool:
-        """Return whether the holders vouch for the `hash` of the added, redacted `entry`.
-
-        Otherwise no later checkpoint covers it, or the records before it.
-        """
+    def _check_redaction(self, entry: Entry, signatures: list[RedactionSignature]) -> bool:
         if self._authority is None or not signatures:
             self._gaps.append(range(self._audited_end_frame, entry.record.end_frame))
             self._audited_end_frame = entry.record.end_frame

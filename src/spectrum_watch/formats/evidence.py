@@ -306,9 +306,7 @@ def _verify_file(file: BinaryIO, authority: Authority | None) -> Bundle:
                         f"it has format_version 1, but frame {entry.record.frame} has a newer one"
                     )
                 yield entry
-                audit.add_entry(entry)
-                signatures = get_redaction(entry)
-                if signatures is not None and not audit.add_redaction(entry, signatures):
+                if not audit.add_entry(entry, get_redaction(entry)):
                     unproven_redactions.append(entry)
                 for item in (entry.record, *entry.record.recovered):
                     if manifest.from_frame <= item.frame < manifest.to_frame:
