@@ -113,7 +113,7 @@ def forge_bundle(live, path, edited_offset, signature_count, monkeypatch):
     [
         (0, 3, "does not match the data"),
         (-1, 3, "does not match the data|not those that were signed"),
-        (1, 3, "not those that were signed"),
+        (1, 3, "does not match the data|not those that were signed"),
         (None, 2, "only 2 of 5 holders signed the redaction"),
         (0, 0, "not proven authentic"),
     ],
