@@ -19,6 +19,7 @@ def parse_rows(rows, date_column="revocation date"):
         ["2020-01-01,,active,", "2020-01-01,,,2021-06-01"],
         ["2020-01-01,,active,", "2020-01-01,2021-06-01,cancelled,"],
         [",,active,", ",,revoked,2021-06-01"],
+        ["2020-01-01,,revoked,2026-06-01", "2022-01-01,,active,"],
         ["2022-01-01,,revoked,", "2022-01-01,,active,", "2019-01-01,,revoked,"],
     ],
 )
@@ -36,10 +37,19 @@ def test_row_that_keeps_a_revoked_licence_in_force_is_refused(rows):
         [",,revoked,2021-06-01", "2021-06-01,,active,"],
         ["2020-01-01,2021-06-01,suspended,", "2020-01-01,,active,"],
         [",2021-06-01,expired,", ",,active,"],
+        ["2020-01-01,2089-12-31,active,", "2090-01-01,2099-12-31,withdrawn,2026-06-01"],
     ],
 )
 def test_reissued_or_continued_licence_is_loaded(rows):
     assert parse_rows(rows)
+
+
+def test_one_of_two_sites_can_be_revoked():
+    rows = [",,revoked,2021-06-01,50,8,10", ",,active,,52,13,10"]
+    columns = "revocation date,latitude,longitude,radius (km)"
+    assert [item.valid_until is None for item in parse_rows(rows, columns)] == [False, True]
+    with pytest.raises(InputError, match="delete the outdated row"):
+        parse_rows([rows[0], ",,active,,50,8,10"], columns)
 
 
 def test_termination_date_can_end_an_earlier_term():

@@ -30,6 +30,7 @@ from tests.gateway.mock_cluster import (
     MemoryLog,
     MockCluster,
     create_configuration,
+    create_record,
     wait_until,
 )
 from tests.gateway.test_http import ADMIN, create_client, get_when_available
@@ -111,9 +112,10 @@ def test_archive_of_a_replaced_log_is_reported_and_not_served(truncated, faulty_
 
 
 def test_stream_ends_at_a_gap_unless_another_gateway_has_the_file(truncated, faulty_paths):
-    faulty_paths[1].unlink()
     restart_faulty_gateway(truncated)
     with create_client(truncated.urls[0]) as client:
+        get_when_available(client, "/v1/maps", **OLD)
+        faulty_paths[1].unlink()
         wait_for_problem(client, f"lacks frames {MISSING_FRAME} to {CUT_FRAMES[1] - 1}")
     frames = []
     with (
@@ -249,6 +251,23 @@ def test_status_reports_overdue_maps_and_the_lock_that_delays_them(tmp_path):
             wait_for_problem(client, "another process is writing")
             lock.close()
             wait_until(lambda: "retention period" not in client.get("/v1/status").text, 90)
+
+
+@pytest.mark.parametrize(("end_frames", "is_cleared"), [([10, 20], False), ([20, 30], True)])
+def test_snapshot_problem_ends_once_an_attempt_gets_further(tmp_path, end_frames, is_cleared):
+    attempts = [[10, 20], end_frames]
+
+    async def generate_batches(*_):
+        for frame in attempts.pop(0):
+            yield frame
+
+    keeper = RetentionKeeper(SimpleNamespace(log=None, data_directory=tmp_path), None, None)
+    keeper._pool, keeper._is_pending = SimpleNamespace(iterate=generate_batches), bool
+    keeper._get_last_record = lambda: create_record(100)
+    for _ in range(2):
+        keeper.problem = "a worker process failed"
+        asyncio.run(keeper._prepare_cut(50))
+    assert (keeper.problem is None) == is_cleared
 
 
 @pytest.mark.parametrize(("overlap_s", "is_reported"), [(700, False), (1500, True)])

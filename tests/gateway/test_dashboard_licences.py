@@ -114,7 +114,7 @@ def test_file_that_was_corrected_on_disk_is_chosen_again(
     expect(output).to_contain_text("register.csv has changed since it was chosen")
     page.get_by_label("CSV file").set_input_files(path)
     click_button(page, button)
-    expect(output).to_contain_text("register.csv: 1 licence")
+    expect(output).to_contain_text("register.csv: 1 licence ")
 
 
 def test_search_that_was_answered_before_a_replacement_is_repeated(page, output, tmp_path):

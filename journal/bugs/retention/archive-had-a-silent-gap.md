@@ -7,6 +7,8 @@ The manual said that nothing is removed during a failure.
 
 **Fix.** `status` names the gap until its files are copied in, and the manual says which gateway stops.
 
+A gateway checks whenever the directory changes. Checking only after a cut left a deleted file unreported, as a second tester showed.
+
 **Not changed.** Removal does not wait for every archive. A lost gateway would then stop it for good, and gateways have no links over which one could report its archive or refill another's.
 So the tester's script, which expects both archives to be complete, still fails.
 

@@ -6,4 +6,6 @@
 
 **Fix.** It polls every gateway, and sends the order to the one that is ready. It ends with the causes once all have failed for 60 s. Workers pass an `OSError` on.
 
+The first fix also ended a working snapshot of over 60 s after one transient failure, as a second tester showed: the problem lasted for the whole step. It now ends once an attempt gets further than the earlier ones.
+
 **Test.** `test_truncate_uses_the_gateway_that_has_room_or_names_the_cause`.

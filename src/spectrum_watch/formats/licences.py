@@ -78,7 +78,9 @@ def _read_licences(table: RegisterTable) -> list[Licence]:
         )
     expects_commas = _expects_decimal_commas(table)
     licences: list[Licence] = []
-    revocations: defaultdict[tuple[str, Edges], list[tuple[int, Validity]]] = defaultdict(list)
+    revocations: defaultdict[tuple[str, Edges], list[tuple[int, Validity, Area]]] = defaultdict(
+        list
+    )
     for index, (licence_id, holder, ranges, validity, area) in enumerate(
         zip(
             table.texts[id_column],
@@ -93,13 +95,16 @@ def _read_licences(table: RegisterTable) -> list[Licence]:
             raise table.create_error(id_column, index, "is empty; fill it in, or delete the row")
         for edges in ranges:
             if validity.is_revoked:
-                revocations[licence_id, edges].append((index, validity))
+                revocations[licence_id, edges].append((index, validity, area))
             if not validity.is_skipped:
                 licences.append(Licence(licence_id, holder, *edges, *validity[:2], *area))
     now = datetime.now(UTC)
     for item in licences if revocations else ():
-        for index, revocation in revocations.get((item.id, (item.low_hz, item.high_hz)), ()):
-            if _outlasts_revocation(item, revocation, now):
+        for index, revocation, area in revocations.get((item.id, (item.low_hz, item.high_hz)), ()):
+            is_other_site = (
+                area[2] and item.radius_km and area[:2] != (item.latitude, item.longitude)
+            )
+            if not is_other_site and _outlasts_revocation(item, revocation, now):
                 problem = "is not in force here, but is in another row with the same frequencies; "
                 raise table.create_error(id_column, index, problem + "delete the outdated row")
     return licences
@@ -108,11 +113,14 @@ def _read_licences(table: RegisterTable) -> list[Licence]:
 def _outlasts_revocation(licence: Licence, revocation: Validity, now: datetime) -> bool:
     """Return whether `licence` stays in force after `revocation`, without being issued later."""
     revoked_at = None if revocation.is_skipped else revocation.end
-    if issued_at := licence.valid_from:
-        if revocation.start and revocation.start < issued_at:
-            return False
-        if revoked_at and revoked_at - timedelta(days=1) <= issued_at:  # From that day on.
-            return False
+    issued_at, start = licence.valid_from, revocation.start
+    if revoked_at:  # A reissue can start on that day.
+        is_reissued = bool(issued_at and issued_at >= revoked_at - timedelta(days=1))
+    else:
+        is_reissued = bool(issued_at and start and issued_at > start)
+    is_later_term = start and any(end and end <= start for end in (revoked_at, licence.valid_until))
+    if is_reissued or is_later_term:
+        return False
     return not licence.valid_until or licence.valid_until > max(revoked_at or now, now)
 
 

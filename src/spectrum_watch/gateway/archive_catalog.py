@@ -71,14 +71,16 @@ class ArchiveCatalog:
         raise UnchainedFrameError(frame, self._log.oldest_frame, str(error))
 
     async def check_forever(self) -> None:
-        """Check the files after each cut, and repeatedly while any is unusable."""
-        checked_frame = self._log.configuration.first_frame
+        """Check the files after a cut or a change of the directory, and while any is unusable."""
+        checked_state = None
         while True:
             has_problem, frame = self.describe_problem(), self._log.follower.cut.start_frame
-            if has_problem or frame > checked_frame:
+            state = frame, await asyncio.to_thread(self._archive.read_directory_version)
+            is_truncated = frame > self._log.configuration.first_frame
+            if is_truncated and (has_problem or state != checked_state):
                 with suppress(UnavailableError):
                     await self._update_chain()
-                    checked_frame = frame
+                    checked_state = state
             await asyncio.sleep(RECHECK_INTERVAL_S if has_problem else POLL_INTERVAL_S)
 
     async def _update_chain(self) -> None:

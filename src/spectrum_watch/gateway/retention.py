@@ -45,7 +45,7 @@ class RetentionKeeper:
         self._log, self._index, self._migration = context.log, index, migration
         self._work_directory = context.data_directory / retention_jobs.WORK_DIRECTORY_NAME
         self._pool = WorkerPool(context, size=1)
-        self._archived_frame = 0
+        self._archived_frame = self._snapshot_frame = 0
         self._prepared_cut: cuts.Cut | None = None
 
     def describe_retention(self) -> api.Retention:
@@ -222,8 +222,10 @@ class RetentionKeeper:
             async for snapshot in steps:
                 if not self._is_pending(frame):
                     return
-                if snapshot:
+                if not isinstance(snapshot, int):
                     await self._save_snapshot(snapshot, frame)
+                elif snapshot > self._snapshot_frame:  # It has passed every earlier failure.
+                    self._snapshot_frame, self.problem = snapshot, None
 
     async def _save_snapshot(self, snapshot: retention_jobs.Snapshot, frame: int) -> None:
         part_frames = []

@@ -59,8 +59,8 @@ def create_order(reader: LogReader, frames: range) -> api.TruncationOrder:
 
 def create_snapshot(
     reader: LogReader, frame: int, required_frame: int, migration: Migration | None
-) -> Iterator[Snapshot | None]:
-    """Index the log up to `frame` in a second file. Yield None per batch, and then the snapshot.
+) -> Iterator[Snapshot | int]:
+    """Index the log up to `frame` in a second file. Yield each batch's end, and then the snapshot.
 
     The file survives a restart, since this takes as long as a rebuild of the removed frames.
     `required_frame` is the first that coordinators can read.
@@ -82,7 +82,7 @@ def create_snapshot(
                 end_frame = min(end_frame, max(frame, position.end_frame + 1000))
                 position = index_batch(reader, database, position, end_frame, migration)
                 _require_room(directory)
-                yield None
+                yield position.end_frame
             start_frame = find_needed_frame(reader, database, min(frame, required_frame))
             with database:
                 delete_rows(database, band, start_frame)

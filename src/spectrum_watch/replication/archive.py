@@ -186,11 +186,10 @@ class Archive:
         return self.directory / f"maps-{file.start:015}-{file.stop:015}.archive"
 
     def read_version(self, file: range) -> FileVersion | None:
-        try:
-            status = self.get_path(file).stat()
-        except OSError:
-            return None
-        return status.st_ino, status.st_size, status.st_mtime_ns
+        return _read_version(self.get_path(file))
+
+    def read_directory_version(self) -> FileVersion | None:
+        return _read_version(self.directory)
 
     @contextmanager
     def _open_file(self, file: range) -> Iterator[sqlite3.Connection]:
@@ -236,6 +235,14 @@ def find_range(ranges: list[range], frame: int) -> range | None:
     """Return the last of the sorted `ranges` that has `frame`."""
     end = bisect_right(ranges, frame, key=attrgetter("start"))
     return next((ranges[index] for index in reversed(range(end)) if frame in ranges[index]), None)
+
+
+def _read_version(path: Path) -> FileVersion | None:
+    try:
+        status = path.stat()
+    except OSError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 def _read_block(database: sqlite3.Connection, frame: int) -> Block:
