@@ -14,3 +14,5 @@ The filter runs outside SQLite, once per incident instead of twice.
 **Cost.** A damaged index serves its other queries until the check ends. With 150,001 incidents and four readers on four cores, a list by region takes 2.0 to 2.4 s, and one without 0.5 s.
 
 **Tests.** `test_failed_query_starts_a_rebuild_only_if_the_index_is_damaged` in `tests/gateway/test_query_dependencies.py`; `tests/gateway/test_growing_log.py`.
+
+**Not changed.** SQLite cannot reset its write-ahead log while readers overlap without a pause. Four such readers made it grow by 22 MB in a minute. It shrinks at the first pause.
