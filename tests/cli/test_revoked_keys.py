@@ -67,6 +67,26 @@ def test_command_sends_no_request_to_a_revoked_key(mock, tmp_path, case):
         subscriber.get_status()
 
 
+def test_running_command_follows_its_directorys_later_settings(mock, tmp_path):
+    cluster = copy_cluster(mock.cluster, tmp_path / "original")
+    with options.create_subscriber(
+        cluster.directory, None, None, None, retry_timeout_s=0
+    ) as client:
+        certificates.revoke_certificates(cluster, [GATEWAY], "stolen")
+        with pytest.raises(GatewayUnavailableError, match="gateway-0 is revoked"):
+            client.get_status()
+
+
+def test_running_command_accepts_an_authority_that_is_added_later(mock, tmp_path):
+    cluster = copy_cluster(mock.cluster, tmp_path / "client")
+    served, old = cluster.authority_path.read_bytes(), authority.create_next_authority(cluster)
+    sign_all_settings(cluster, (old.encode_der(),), "")
+    cluster.authority_path.write_bytes(listed := authority.encode_certificate(old.certificate))
+    with options.create_subscriber(cluster.directory, mock.urls[:1], None, None) as client:
+        cluster.authority_path.write_bytes(listed + served)
+        assert client.get_status().gateway == 0
+
+
 @pytest.mark.parametrize("is_retired", [True, False])
 def test_command_refuses_a_retired_authority_but_not_a_newer_one(mock, tmp_path, is_retired):
     cluster = copy_cluster(mock.cluster, tmp_path / "client")

@@ -14,6 +14,7 @@ from spectrum_watch.protocol.reads import Read
 from spectrum_watch.protocol.settings import FILE_NAME, TOKENS, SettingUpdate, TokenEntry
 from spectrum_watch.tokens import hash_token
 from tests.gateway.mock_cluster import ADMIN_TOKEN, READ_TOKEN, MockCluster, MockPeer, wait_until
+from tests.live_cluster import run_command
 
 ROSTER_CHANGE = {"action": "quarantine", "receiver_ids": [3]}
 OTHER_TOKEN = "other-token-0123456789abc"
@@ -77,6 +78,16 @@ def test_isolated_gateway_grants_only_its_diagnostics(mock):
     assert send_request(mock, maps_path) == send_request(mock, "/v1/settings") == 503
     assert send_request(mock, "/v1/status") == send_request(mock, "/metrics") == 200
     assert send_request(mock, "/v1/status", OTHER_TOKEN) == 503  # It may be a new one.
+
+
+def test_token_is_revoked_while_the_holders_are_down(mock):
+    mock.cluster.get_token_path("read").write_text(f"{READ_TOKEN}\n{OTHER_TOKEN} # leaked\n")
+    mock.start_gateways(0)
+    freeze_peers(mock, True)
+    wait_until(lambda: send_request(mock, "/readyz") == 503)
+    result = run_command("token", "revoke", "leaked", "-C", mock.cluster.directory, check=False)
+    assert result.returncode == 2 and "publish" in result.stderr
+    assert send_request(mock, "/v1/fleet", OTHER_TOKEN) == 401
 
 
 def test_setting_applies_from_the_log_although_no_gateway_has_sent_it(mock):

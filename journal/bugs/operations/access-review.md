@@ -11,3 +11,11 @@
 | `status` listed no problem for a revoked or absent radio | Only receivers' own reports counted | It lists the latest map's `radio_silent` receivers | `test_silent_radio_is_a_problem` |
 | `provision` took no token | | `--token` | `test_provision_takes_a_token` |
 | `package` shipped a revoked key silently | | A warning | `test_package_names_a_revoked_key` |
+| An aggregator added with `--force` and no gateway never joined | It dials nobody, but the command said that its package spreads the change | The command says to run `publish` | |
+
+Another independent tester (a model) found two faults in the first fixes:
+
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| `token revoke` signed nothing while most holders were down | It required the settings in force, which such a gateway now withholds | It uses the directory's, as `revoke` does | `test_token_is_revoked_while_the_holders_are_down` |
+| A running `watch -C` refused a new authority for good, and ignored later revocations | It read the trust once | It reads it at each handshake | `test_running_command_accepts_an_authority_that_is_added_later`, `test_running_command_follows_its_directorys_later_settings` |

@@ -5,7 +5,7 @@ import re
 import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from itertools import chain
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -14,10 +14,10 @@ import typer
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 
+from spectrum_watch.cli.gateway_sockets import create_socket_class, has_settings, read_gateway_trust
 from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.configuration import MAX_RECEIVER_COUNT, Band, Cluster
 from spectrum_watch.errors import InputError
-from spectrum_watch.protocol.settings import FILE_NAME
 
 console = Console(markup=False, highlight=False)
 error_console = Console(stderr=True, markup=False, highlight=False)
@@ -97,14 +97,13 @@ def create_subscriber(
     if directory is not None:
         cluster = Cluster.load(directory)
         cluster_id = None if urls else cluster.configuration.cluster_id
-        if _has_settings(directory):  # The import is slow, and otherwise changes nothing.
+        if has_settings(directory):  # The import is slow, and otherwise changes nothing.
             from spectrum_watch.cluster import access as known
 
             urls = urls or known.list_api_urls(known.apply_known_servers(cluster))
             token = token or known.select_token(cluster, access)
-            socket_class = known.create_gateway_socket_class(
-                cluster, has_own_authority=not authority
-            )
+        read_trust = partial(read_gateway_trust, cluster, has_own_authority=not authority)
+        socket_class = create_socket_class(read_trust)
         urls, token = urls or cluster.get_api_urls(), token or cluster.read_token(access)
         authority = authority or (cluster.authority_path if cluster.configuration.tls else None)
     if not urls:
@@ -117,10 +116,6 @@ def create_subscriber(
         cluster_id=cluster_id,
         socket_class=socket_class,
     )
-
-
-def _has_settings(directory: Path) -> bool:
-    return any(chain(directory.glob(FILE_NAME), directory.glob(f"data/*/{FILE_NAME}")))
 
 
 def count_frames(duration_s: float, band: Band) -> int:

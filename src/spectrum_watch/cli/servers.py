@@ -129,6 +129,7 @@ def _change_servers(
                 raise
             console.print(
                 f"No gateway answered ({publisher.failure}). The change is signed, and spreads "
-                "from the first node that starts with a new package.",
+                "from the first holder, coordinator or gateway that starts with a new package. "
+                f"Once a gateway serves, run `spectrum-watch publish {cluster.directory}`.",
                 soft_wrap=True,
             )

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from spectrum_watch.api import CHANGE_ID_HEADER, SavedChange, SettingReport
+from spectrum_watch.cli.gateway_sockets import create_socket_class, read_gateway_trust
 from spectrum_watch.cli.options import ClusterArgument, TokenOption, console, error_console
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
 from spectrum_watch.cluster import access, membership, settings
@@ -36,13 +37,14 @@ class Publisher:
             cluster.configuration,
             token or os.environ.get("SPECTRUM_WATCH_TOKEN"),
         )
+        trust = read_gateway_trust(cluster)  # Now, since a gateway may carry its own revocation.
         self.subscriber = Subscriber(
             access.list_api_urls(cluster, excluded),
             token=token or access.select_token(cluster, "admin"),
             authority_path=cluster.authority_path if configuration.tls else None,
             retry_timeout_s=RETRY_TIMEOUT_S,
             cluster_id=configuration.cluster_id,
-            socket_class=access.create_gateway_socket_class(cluster),
+            socket_class=create_socket_class(lambda: trust),
         )
         self.report: SettingReport | None = None
         """As last fetched. None if no gateway told, for the reason `failure`."""

@@ -72,17 +72,21 @@ def revoke_token(
 ) -> None:
     """Refuse a token, also one from the token files, and abort its streams and downloads."""
     cluster = load_original(cluster_directory)
-    with open_publisher(cluster, token) as publisher:
+    with open_publisher(cluster, token, requires_gateway=False) as publisher:
         table = _read_table(cluster)
         # An earlier attempt may have signed the revocation, and failed to save it.
-        in_force = _list_valid_entries(cluster, _get_table_in_force(publisher))
-        valid = in_force | _list_valid_entries(cluster, table)
-        if not (digests := [digest for digest, entry in valid.items() if entry.name == name]):
-            raise InputError(f"no valid token is named {name!r}; see `spectrum-watch token list`")
+        entries = read_file_entries(cluster) | table
+        if publisher.report:
+            entries = _list_valid_entries(cluster, _get_table_in_force(publisher))
+            entries |= _list_valid_entries(cluster, table)
+        if not (digests := [digest for digest, entry in entries.items() if entry.name == name]):
+            raise publisher.failure or InputError(
+                f"no valid token is named {name!r}; see `spectrum-watch token list`"
+            )
         remaining = _list_valid_entries(cluster, table).items()
         if all(digest in digests for digest, entry in remaining if entry.role == "admin"):
             raise InputError(f"{name!r} is the last admin token; create another first")
-        table |= {digest: replace(valid[digest], is_revoked=True) for digest in digests}
+        table |= {digest: replace(entries[digest], is_revoked=True) for digest in digests}
         change = publisher.change_setting(TOKENS, table, f"revoke token {name}")
     console.print(f"Saved at frame {change.frame}: revoke token {name}", soft_wrap=True)
 

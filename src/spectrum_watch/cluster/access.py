@@ -1,7 +1,6 @@
 """Selects a command's gateways and token by the cluster directory's signed settings."""
 
 import heapq
-import ssl
 import time
 from collections.abc import Collection
 from contextlib import suppress
@@ -18,7 +17,6 @@ from spectrum_watch.protocol.setting_set import SettingSet
 from spectrum_watch.protocol.settings import FILE_NAME, SERVERS, TOKENS, Trust
 from spectrum_watch.tokens import hash_token
 from spectrum_watch.transport.settings import is_authentic, read_setting_file
-from spectrum_watch.transport.tls import create_socket_class
 
 MAX_NODE_FILE_COUNT = 16
 """A machine can run hundreds of nodes. Those that wrote last have the newest settings."""
@@ -65,14 +63,6 @@ def read_known_trust(cluster: Cluster) -> Trust:
     trust, listed = read_known_settings(cluster).get_trust(), read_listed_authorities(cluster)
     is_current = not listed or listed[-1] in trust.authorities
     return trust if is_current else Trust(trust.revoked_before, listed)
-
-
-def create_gateway_socket_class(
-    cluster: Cluster, *, has_own_authority: bool = True
-) -> type[ssl.SSLSocket]:
-    """Without `has_own_authority`, a proxy may present a certificate from any other issuer."""
-    trust = read_known_trust(cluster)
-    return create_socket_class(trust if has_own_authority else Trust(trust.revoked_before))
 
 
 def select_token(cluster: Cluster, access: Literal["read", "admin"]) -> str | None:

@@ -38,20 +38,6 @@ def create_unverified_context(authority_path: Path, certificate_path: Path) -> s
     return context
 
 
-def create_socket_class(trust: Trust) -> type[ssl.SSLSocket]:
-    """Return an `sslsocket_class` that sends nothing to a server which `trust` refuses."""
-
-    class CheckedSocket(ssl.SSLSocket):
-        def do_handshake(self, block: bool = False) -> None:
-            super().do_handshake(block)
-            try:
-                check_peer_certificate(self, trust)
-            except ProtocolError as error:
-                raise ConnectionRefusedError(str(error)) from None
-
-    return CheckedSocket
-
-
 def get_peer_name(connection: ssl.SSLObject | ssl.SSLSocket) -> str:
     certificate: dict[str, Any] = connection.getpeercert() or {}
     subject = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
