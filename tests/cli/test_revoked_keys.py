@@ -13,6 +13,7 @@ from spectrum_watch.cli import options, servers, settings
 from spectrum_watch.cli.backup_source import fetch_saved_end
 from spectrum_watch.cli.cluster import package_machine, provision_receivers
 from spectrum_watch.client.errors import GatewayUnavailableError
+from spectrum_watch.client.subscriber import Subscriber
 from spectrum_watch.cluster import authority, certificates
 from spectrum_watch.cluster.settings import sign_all_settings, sign_settings
 from spectrum_watch.configuration import Cluster, NodeId, Role
@@ -65,6 +66,17 @@ def test_command_sends_no_request_to_a_revoked_key(mock, tmp_path, case):
         pytest.raises(GatewayUnavailableError, match="gateway-0 is revoked"),
     ):
         subscriber.get_status()
+
+
+@pytest.mark.xfail(strict=True, reason="a client without a cluster directory has no revocations")
+def test_subscriber_refuses_a_revoked_gateway(mock, tmp_path):
+    cluster = copy_cluster(mock.cluster, tmp_path / "original")
+    certificates.revoke_certificates(cluster, [GATEWAY], "stolen")
+    client = Subscriber(
+        mock.urls[:1], token=READ_TOKEN, authority_path=cluster.authority_path, retry_timeout_s=0
+    )
+    with client, pytest.raises(GatewayUnavailableError):
+        client.get_status()
 
 
 def test_running_command_follows_its_directorys_later_settings(mock, tmp_path):

@@ -1,5 +1,6 @@
 """A node gets the signed settings although its own peers cannot or do not send them."""
 
+import math
 import shutil
 from contextlib import ExitStack
 
@@ -8,6 +9,7 @@ import pytest
 from spectrum_watch.cluster import authority, certificates, membership, settings
 from spectrum_watch.configuration import Cluster, Role
 from spectrum_watch.protocol.settings import TRUST, Trust
+from spectrum_watch.receiver.peer_selection import SettingCheck
 from spectrum_watch.transport.server import Server
 from spectrum_watch.transport.settings import SettingStore
 from tests.live_cluster import wait_until
@@ -62,6 +64,14 @@ def test_receiver_leaves_revoked_aggregators_that_tell_it_nothing(original, tmp_
         substitute = stack.enter_context(run_aggregator(original, other))
         wait_until(lambda: any(type(item) is not str for _, item in substitute.machine.events))
         wait_until(lambda: not any(server.peers for server in revoked))
+
+
+@pytest.mark.parametrize(
+    ("request_age_s", "expected"), [(0.1, [225, 525, 825]), (math.inf, list(range(6, 1000)))]
+)
+def test_receiver_asks_another_aggregator_even_if_its_own_send_requests(request_age_s, expected):
+    check = SettingCheck(0.25, 0)
+    assert [now for now in range(1000) if check.take_turn(request_age_s, now)] == expected
 
 
 def test_node_that_missed_a_new_authority_catches_up(original, deployed):

@@ -26,6 +26,7 @@ or refuse all for the duration. With the flood it has the table before its first
 
 - **A revocation is a time per node:** certificates with an earlier `notBefore` are refused. It covers predecessors of which no copy is left,
   is bounded by the number of nodes, merges by maximum, and compares no clock. The issuer starts the successor at that time.
+- **Versions are merged,** as a [later decision](accumulating-revocations.md) explains.
 - **A renewal keeps the key.** Revoking predecessors in a plain `certify` would cut off both gateways at once, since they expire together.
 - **The new authority is added in band,** so a rotation visits each site once, not twice. Settings are always verified against the machine's own
   `authority.crt`, which the setting can only narrow. My first design let the stored setting override the file, which would have broken the last

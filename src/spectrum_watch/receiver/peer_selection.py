@@ -4,6 +4,27 @@ from collections.abc import Collection
 
 from spectrum_watch.configuration import Configuration, NodeId
 
+IDLE_TIMEOUT_S = 5.0
+SETTING_CHECK_INTERVAL_S = 300.0
+
+
+class SettingCheck:
+    """When a receiver asks a third aggregator for the settings: revoked ones need not tell it.
+
+    It asks while they send no request. Whoever has their keys can forge requests, so it also asks
+    at a long interval, which `phase` in [0, 1) spreads over the fleet.
+    """
+
+    def __init__(self, phase: float, now: float) -> None:
+        self._started_at, self._check_time = now, now + (0.5 + phase) * SETTING_CHECK_INTERVAL_S
+
+    def take_turn(self, request_age_s: float, now: float) -> bool:
+        """Return whether to ask now."""
+        if now >= self._check_time:
+            self._check_time = now + SETTING_CHECK_INTERVAL_S
+            return True
+        return min(request_age_s, now - self._started_at) > IDLE_TIMEOUT_S
+
 
 class AggregatorSelection:
     """Selects the receiver's own two aggregators, and others while it lacks a link to one of them.

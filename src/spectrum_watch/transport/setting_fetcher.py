@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterator, Sequence
 from spectrum_watch.configuration import Configuration, Endpoint, NodeId, Role
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.protocol import session
-from spectrum_watch.protocol.framing import encode_message
+from spectrum_watch.protocol.framing import HEARTBEAT, encode_message
 from spectrum_watch.protocol.settings import SettingUpdate, SignedSetting
 from spectrum_watch.transport.link import READ_BYTES
 
@@ -75,9 +75,10 @@ class SettingFetcher:
     def _read_settings(
         self, connection: socket.socket, source: NodeId, hello: session.IngestHello
     ) -> None:
-        """The settings precede all other messages. A server closes a silent link by itself."""
+        """The settings precede all other messages, and the first heartbeat."""
         reader, deadline = session.create_reader(), time.monotonic() + FETCH_TIMEOUT_S
         while time.monotonic() < deadline and (data := connection.recv(READ_BYTES)):
+            has_heartbeat = data.endswith(HEARTBEAT)
             while messages := reader.read_messages(data):
                 data = b""
                 for message in messages:
@@ -87,3 +88,5 @@ class SettingFetcher:
                         self._received.append(message.setting)
                     else:
                         return
+            if has_heartbeat and not reader.buffer:
+                return
