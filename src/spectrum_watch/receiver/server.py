@@ -28,7 +28,7 @@ from spectrum_watch.receiver.measurement_ring import (
     allocate_pages,
     encode_for_kernel,
 )
-from spectrum_watch.receiver.peer_selection import AggregatorSelection
+from spectrum_watch.receiver.peer_selection import AggregatorSelection, SettingCheck
 from spectrum_watch.receiver.task_queue import TaskQueue
 from spectrum_watch.recovery.compilation import compile_kernels
 from spectrum_watch.transport.compiled_link import Bytes, Handle, create_error, get_handle
@@ -36,8 +36,6 @@ from spectrum_watch.transport.link import Link
 from spectrum_watch.transport.server import Server
 
 DISK_POLL_S = 0.025
-IDLE_TIMEOUT_S = 5.0
-"""Aggregators that send no request for this long may be revoked, and unable to say so."""
 MIN_BATCH_BYTES = 4096
 """This much data from the radio is worth a new window."""
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -69,7 +67,7 @@ class _ReceiverServer(Server):
         self._deadline = self._wake_time = 0.0
         self._trimmed_fingerprint: bytes | None = None
         self._selection = AggregatorSelection(node.number)
-        self._started_at = time.monotonic()
+        self._setting_check = SettingCheck(self._receiver.phase, time.monotonic())
         super().__init__(cluster, node, self._receiver, listen=True)
 
     def select_peers(self) -> list[NodeId]:
@@ -81,7 +79,7 @@ class _ReceiverServer(Server):
     def list_setting_sources(self, now: float) -> list[NodeId]:
         sources = super().list_setting_sources(now)
         age_s = self._receiver.ingest.clock.get_request_age(now - self._receiver.slew_s)
-        if self._receiver.queues and min(age_s, now - self._started_at) > IDLE_TIMEOUT_S:
+        if self._receiver.queues and self._setting_check.take_turn(age_s, now):
             aggregators = self.configuration.rank_aggregators(self._node.number)
             sources += [node for node in aggregators if node not in self.dialers]
         return sources
