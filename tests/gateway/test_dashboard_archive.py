@@ -32,6 +32,7 @@ def mock(tmp_path_factory):
         (f"emissions?{INTERVAL}", f"the oldest retained map is of {CUT_TIME}"),
         (f"occupancy?from={BAND.format_time(CUT_FRAME - 9)}", f"map is of {CUT_TIME}"),
         (f"activity?frequency=109MHz&time={BAND.format_time(FIRST_FRAME + 9)}", ARCHIVED),
+        (f"locate?from=&low=109MHz&to={BAND.format_time(FIRST_FRAME + 9)}", ARCHIVED),
         (f"fleet?receiver=5&to={BAND.format_time(FIRST_FRAME + 9)}", ARCHIVED),
         (f"emissions?from=&to={BAND.format_time(FIRST_FRAME)}", "No map is saved for that time"),
     ],

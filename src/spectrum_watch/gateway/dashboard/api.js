@@ -41,7 +41,7 @@ export async function sendRequest(path, parameters, options = {}) {
     const signal = options.timeoutMs ? AbortSignal.timeout(options.timeoutMs) : options.signal;
     const response = await fetch(url, { ...options, headers, signal }).catch(throwRequestError);
     const isRefused = [401, 403].includes(response.status);
-    if (enteredToken && !isRefused) sessionStorage.setItem(TOKEN_KEY, enteredToken);
+    if (enteredToken && !isRefused && response.status < 500) sessionStorage.setItem(TOKEN_KEY, enteredToken);
     if (response.ok) return response;
     if (!isRefused) {
       const body = await response.json().catch(() => ({}));

@@ -34,6 +34,9 @@ export function showOrigin(context) {
       return [createElement("p.muted", {}, "Who heard a frequency, and where is its emitter?")];
     const { band, endFrame, status } = context.live;
     const selection = forms.convertSelection({ ...values, high: values.high ?? values.low });
+    if (values.from === null && values.to !== null && values.to <= status.oldest_frame * band.framePeriodMs) {
+      throw new Error(context.live.describeMissingMap(status.oldest_frame - 1));
+    }
     selection.from_time ??= band.getTime(status.oldest_frame);
     selection.to_time ??= band.getTime(endFrame);
     pinTimes(forms.formatIntervalFields(selection));
