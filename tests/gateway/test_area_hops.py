@@ -1,14 +1,23 @@
 """Whether a transmission outside its licence's area is a hop depends on its whole length."""
 
 from collections import Counter
+from contextlib import nullcontext
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import astuple
 
 from spectrum_watch import api
+from spectrum_watch.gateway.errors import CorruptIndexError
 from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.database import encode_blob, open_writer
 from spectrum_watch.gateway.history.incidents import find_incident
+from spectrum_watch.gateway.history.incidents.tracker import read_head
+from spectrum_watch.gateway.history.indexer import load_position
 from spectrum_watch.gateway.history.licences import prepare_licences
+from spectrum_watch.gateway.routes.licences import _choose_grouping
 from spectrum_watch.protocol.levels import LevelReport, Segment, encode_report
+from spectrum_watch.protocol.session import PACKAGE_VERSION
 from tests.gateway.mock_cluster import MemoryLog, create_configuration
 from tests.gateway.test_history import build_index, create_reader
 from tests.gateway.test_licence_areas import LOCAL
@@ -76,6 +85,24 @@ def test_alert_names_its_emission_although_the_coordinator_did_not_see_its_start
         item for item in list_alerts(build_index(log, tmp_path)) if item["first_channel"] == 5
     ]
     assert alert["emission_id"] == f"{log.records[1 + 10].frame}-{CHANNEL}"
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+def test_index_is_rebuilt_if_release_1_0_0_has_grouped_under_a_later_table(tmp_path, is_legacy):
+    reader = build_index(create_log(range(190, 400), {1, 3}, is_legacy=is_legacy), tmp_path)
+    with open_writer(tmp_path) as database:
+        load_position(reader, database)
+        old_head = astuple(read_head(database))[:4]
+        database.execute("UPDATE incident_head SET data = ?", (encode_blob(old_head),))
+        with nullcontext() if is_legacy else pytest.raises(CorruptIndexError):
+            load_position(reader, database)
+
+
+@pytest.mark.parametrize(("version", "expected"), [(PACKAGE_VERSION, 2), ("0.9.0", 1)])
+def test_table_keeps_the_earlier_rules_during_a_rolling_upgrade(version, expected):
+    gateway, versions = Mock(), {"0.8.0": {"receiver": ((0, 9),)}, version: {"gateway": ((1, 1),)}}
+    gateway.log.follower.get_fleet_status.return_value.versions = versions
+    assert _choose_grouping(gateway) == expected
 
 
 def test_table_of_release_1_0_0_keeps_the_ids_of_that_release(tmp_path):

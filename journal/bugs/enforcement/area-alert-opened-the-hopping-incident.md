@@ -13,6 +13,9 @@ Incidents have `outside_licence_area`. In 75 s of `bursts` on 40 receivers, 4 of
 
 Both rules change ids, which a rebuild must issue as before. So they apply from the first licence table that this release loads, which has `grouping_version` 2.
 
+A tester (a model) then loaded a table during a rolling upgrade, and the two gateways kept 99 and 89 incidents. So a table now gets version 1 while the coordinator reports a gateway of another release.
+If a gateway of 1.0.0 has still indexed area claims under version 2, its index is rebuilt at its upgrade.
+
 | Rejected | Why |
 |---|---|
 | Resolving the alert differently, without regrouping | The incident would still count no alert, and its evidence would lack the burst's start |

@@ -20,7 +20,8 @@ from spectrum_watch.gateway.history.database import (
     write_position,
 )
 from spectrum_watch.gateway.history.imported import Migration
-from spectrum_watch.gateway.history.licences import load_licensing
+from spectrum_watch.gateway.history.incidents.tracker import read_head
+from spectrum_watch.gateway.history.licences import has_regrouped_claims, load_licensing
 from spectrum_watch.gateway.history.pruning import delete_rows
 from spectrum_watch.gateway.history.sites import (
     read_site_data,
@@ -116,6 +117,8 @@ def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
     ):
         _wait_for_log(reader, first_frame + 1)  # Until then, the configuration can be the error.
         raise CorruptIndexError("the index belongs to another cluster")
+    if (head := read_head(database)) and not head.has_durations and has_regrouped_claims(database):
+        raise CorruptIndexError("release 1.0.0 has indexed a licence table of a later release")
     if (position is None or position.end_frame <= first_frame) and any(cut := reader.get_cut()):
         position = install_snapshot(reader, database, cut)
     if position is None or position.end_frame <= first_frame:

@@ -30,6 +30,7 @@ from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area
 
+GROUPING_VERSION = 2
 PART_BYTES = 1 << 17
 """Well below the limit of an attachment, since a live map waits until its part is saved."""
 
@@ -46,6 +47,7 @@ class _LayoutAttachment(msgspec.Struct):
 
     id: bytes
     register_layout: api.RegisterLayout | None = None
+    grouping_version: int = 1
 
 
 class Licensing:
@@ -134,6 +136,12 @@ def _iterate_loads(database: sqlite3.Connection, end_frame: int) -> Iterator[_La
         yield msgspec.msgpack.decode(decompress(data), type=_LayoutAttachment)
 
 
+def has_regrouped_claims(database: sqlite3.Connection) -> bool:
+    """Return whether an area claim has a table whose `grouping_version` release 1.0.0 ignores."""
+    (end_frame,) = database.execute("SELECT max(end_frame) FROM area_claims").fetchone()
+    return any(load.grouping_version > 1 for load in _iterate_loads(database, end_frame or 0))
+
+
 def read_layouts(reader: LogReader, unindexed: range) -> list[api.RegisterLayout]:
     """Return the newest layout of each header that was loaded before `unindexed.stop`.
 
@@ -160,6 +168,7 @@ def prepare_licences(
     layouts: list[api.RegisterLayout],
     author: str,
     change_id: bytes,
+    grouping_version: int = GROUPING_VERSION,
 ) -> tuple[list[bytes], api.LicenceLoad]:
     """Return the attachments to save, in order, and the report of a dry run."""
     licences, warnings, terms, layout = parse_register(csv_data, choices, author, layouts)
@@ -169,17 +178,14 @@ def prepare_licences(
     if outside_count := sum(item.high_hz <= low_hz or item.low_hz >= high_hz for item in licences):
         warnings.append(f"{outside_count:,} of {count:,} licences lie outside the monitored band")
     report = api.LicenceLoad(None, None, count, ignored_columns, warnings, terms, MEANINGS)
-    data = encode_attachment(
-        change_id, licences=licences, author=author, register_layout=layout, grouping_version=2
-    )
+    fields = {"author": author, "register_layout": layout, "grouping_version": grouping_version}
+    data = encode_attachment(change_id, licences=licences, **fields)
     if len(data) <= PART_BYTES:
         return [data], report
     offsets = range(0, len(data), PART_BYTES)
     parts = [encode_attachment(part=data[offset : offset + PART_BYTES]) for offset in offsets]
     part_ids = [decode_attachment(part).id for part in parts]
-    last_attachment = encode_attachment(
-        change_id, part_ids=part_ids, licence_count=count, author=author, register_layout=layout
-    )
+    last_attachment = encode_attachment(change_id, part_ids=part_ids, licence_count=count, **fields)
     return [*parts, last_attachment], report
 
 

@@ -1,6 +1,7 @@
 """The licence table."""
 
 import asyncio
+import time
 from typing import Annotated
 
 import msgspec
@@ -14,6 +15,7 @@ from spectrum_watch.api import (
     RegisterChoices,
     RegisterLayout,
 )
+from spectrum_watch.configuration import Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.licence_terms import RegisterError
 from spectrum_watch.formats.licences import MAX_FILE_BYTES, MEANINGS
@@ -21,6 +23,7 @@ from spectrum_watch.gateway.access import CurrentGateway, TokenName, require_adm
 from spectrum_watch.gateway.change_requests import ABANDONED_REASON, ChangeRequest
 from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.history.licences import (
+    GROUPING_VERSION,
     LicenceQuery,
     prepare_licences,
     read_layouts,
@@ -32,6 +35,7 @@ from spectrum_watch.gateway.routes.parameters import Hertz, Parameters, read_bod
 from spectrum_watch.gateway.routes.queries import run_query
 from spectrum_watch.gateway.routes.responses import JsonResponse, describe_responses, describe_type
 from spectrum_watch.protocol.control import count_changes_per_frame
+from spectrum_watch.protocol.session import PACKAGE_VERSION
 
 MAX_UNINDEXED_FRAME_COUNT = 100_000
 """How much of the log a load reads in search of saved choices. Beyond it, it needs the index."""
@@ -98,7 +102,7 @@ async def replace_licences(
     layouts = [] if query.forget_choices else await _find_layouts(gateway)
     try:
         attachments, report = await gateway.report_pool.call(
-            prepare_licences, body, choices, layouts, author, identity.id
+            prepare_licences, body, choices, layouts, author, identity.id, _choose_grouping(gateway)
         )
     except RegisterError as error:
         detail = error.problem
@@ -115,6 +119,13 @@ async def replace_licences(
         report.frame = await _save_table(gateway.log, attachments, identity)
         report.time = gateway.log.configuration.band.format_time(report.frame)
     return JsonResponse(report)
+
+
+def _choose_grouping(gateway: CurrentGateway) -> int:
+    """During a rolling upgrade, use the rules that the other release's gateways apply."""
+    groups = gateway.log.follower.get_fleet_status(time.monotonic()).versions
+    versions = {version for version, roles in groups.items() if Role.GATEWAY in roles}
+    return GROUPING_VERSION if versions <= {PACKAGE_VERSION} else 1
 
 
 async def _find_layouts(gateway: CurrentGateway) -> list[RegisterLayout]:
