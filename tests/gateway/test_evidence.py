@@ -1,15 +1,21 @@
 """An incident's bundle, through a real gateway process."""
 
 import json
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+
+import msgspec
+import pytest
 
 from spectrum_watch.api import Licence
 from spectrum_watch.cluster.certificates import issue_certificates
 from spectrum_watch.formats.evidence import verify_bundle
+from spectrum_watch.gateway import evidence
+from spectrum_watch.gateway.errors import UnavailableError
 from spectrum_watch.gateway.evidence import Author
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.incident_evidence import generate_incident_evidence
-from spectrum_watch.protocol.checkpoints import MAX_CHECKPOINT_DISTANCE
+from spectrum_watch.protocol.checkpoints import MAX_CHECKPOINT_DISTANCE, Checkpoint, HolderSignature
 from spectrum_watch.protocol.records import Status
 from tests.gateway import test_licence_areas as areas
 from tests.gateway.mock_cluster import BAND, FIRST_FRAME, MockCluster, create_record
@@ -131,6 +137,25 @@ def test_bundle_says_what_can_still_change_and_omits_the_officers_actions(tmp_pa
     add_frames(log, 1, recovered=list(log.awaited))
     add_frames(log, 100)
     assert not any(text in str(export_manifest(log, tmp_path, incident)) for text in caveats)
+
+
+@pytest.mark.parametrize("max_scanned_count", [10, 10_000])
+def test_holders_that_cannot_sign_fail_the_export_before_its_first_byte(
+    tmp_path, monkeypatch, max_scanned_count
+):
+    def refuse_signature(*_):
+        raise UnavailableError("no majority")
+
+    monkeypatch.setattr(evidence, "MAX_SCANNED_FRAMES", max_scanned_count)
+    log = RecoveringLog()
+    add_frames(log, 1000, [9])
+    add_frames(log, 1, attachments=[encode_attachment(licences=[])])
+    frames = range(log.records[1].frame, log.end_frame)
+    checkpoint = Checkpoint(log.end_frame, log.hashes[-1], (HolderSignature(0, 0, b"", b""),))
+    log.append(checkpoint=msgspec.msgpack.encode(checkpoint))
+    reader = replace(build_index(log, tmp_path), sign_redaction=refuse_signature)
+    with pytest.raises(UnavailableError, match="no majority"):
+        next(evidence.generate_evidence(reader, Author("", tmp_path / "no-key.pem", True), frames))
 
 
 def test_area_incident_and_its_bundle_say_that_it_is_outside_the_area(tmp_path):

@@ -15,10 +15,10 @@ from spectrum_watch.formats.evidence import (
     create_manifest,
     generate_bundle,
 )
-from spectrum_watch.formats.log_range import Entry
+from spectrum_watch.formats.log_range import Entry, iterate_entries
 from spectrum_watch.gateway.errors import TruncatedError, UnavailableError
 from spectrum_watch.gateway.history.archived import open_with_archive
-from spectrum_watch.gateway.history.changes import is_public
+from spectrum_watch.gateway.history.changes import is_public, list_change_frames
 from spectrum_watch.gateway.history.counts import sum_channels
 from spectrum_watch.gateway.history.database import open_snapshot
 from spectrum_watch.gateway.history.recovered import iterate_maps, list_log_frames
@@ -79,6 +79,7 @@ def generate_signed_bundle(
     frames = range(manifest.from_frame, manifest.to_frame)
     with open_with_archive(reader, frames) as database:
         carriers = [range(frame, frame + 1) for frame in list_log_frames(database, frames)]
+        changed = [range(frame, frame + 1) for frame in list_change_frames(database, frames)]
         if _has_covariance_maps(reader, database, frames):
             manifest.format_version = 4
     signer = load_signer(author.certificate_path)
@@ -100,7 +101,12 @@ def generate_signed_bundle(
             earlier = manifest.sections.pop()
             section.from_frame, section.previous_hash = earlier.from_frame, earlier.previous_hash
         manifest.sections.append(section)
-    if _may_need_redaction(reader, manifest.sections):
+    is_long = (
+        sum(item.to_frame - item.from_frame for item in manifest.sections) > MAX_SCANNED_FRAMES
+    )
+    spans = [range(item.from_frame, item.to_frame) for item in manifest.sections]
+    first_private = _find_private_entry(reader, changed if is_long else spans)
+    if is_long or first_private:
         manifest.format_version = REDACTING_VERSION
     is_signed = author.expects_checkpoints and any(item.checkpoint for item in manifest.sections)
 
@@ -109,6 +115,8 @@ def generate_signed_bundle(
             return None
         return reader.sign_redaction(entry.previous_hash, entry.data) if is_signed else []
 
+    if first_private:  # An error before the first byte reaches the client with its cause.
+        sign_redaction(first_private)
     yield from generate_bundle(manifest, reader.iterate_segments, signer, sign_redaction)
 
 
@@ -116,12 +124,12 @@ def _has_private_change(record: MapRecord) -> bool:
     return not all(map(is_public, record.attachments))
 
 
-def _may_need_redaction(reader: LogReader, sections: list[Section]) -> bool:
-    return sum(item.to_frame - item.from_frame for item in sections) > MAX_SCANNED_FRAMES or any(
-        _has_private_change(record)
-        for item in sections
-        for record in reader.iterate_records(item.from_frame, item.to_frame)
-    )
+def _find_private_entry(reader: LogReader, spans: list[range]) -> Entry | None:
+    records = (item for span in spans for item in reader.iterate_records(span.start, span.stop))
+    if not (record := next(filter(_has_private_change, records), None)):
+        return None
+    bounds = record.frame, record.frame + 1
+    return next(iterate_entries(reader.iterate_segments(*bounds), *bounds))
 
 
 def _has_covariance_maps(reader: LogReader, database: sqlite3.Connection, frames: range) -> bool:

@@ -121,6 +121,11 @@ def index_attachments(database: sqlite3.Connection, record: MapRecord) -> list[A
     return added
 
 
+def list_change_frames(database: sqlite3.Connection, frames: range) -> list[int]:
+    query = "SELECT DISTINCT frame FROM changes WHERE frame >= ? AND frame < ?"
+    return [frame for (frame,) in database.execute(query, (frames.start, frames.stop))]
+
+
 def read_changes(reader: LogReader, end_frame: int, all_kinds: bool = False) -> bytes:
     with open_snapshot(reader, end_frame) as database:
         newest_first = _iterate_changes(database, reader.configuration.band)
