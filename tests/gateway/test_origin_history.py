@@ -13,8 +13,13 @@ from tests.gateway.mock_cluster import FIRST_FRAME
 from tests.gateway.test_history import build_index
 from tests.gateway.test_licence_areas import LOCAL, NATIONAL, add_window, create_log
 from tests.gateway.test_origins import LOCATIONS
-from tests.gateway.test_recovery_order import list_incidents
-from tests.gateway.test_snapshots import check_answers, create_truncated_reader, truncate_log
+from tests.gateway.test_recovery_order import list_alerts, list_incidents
+from tests.gateway.test_snapshots import (
+    append_order,
+    check_answers,
+    create_truncated_reader,
+    truncate_log,
+)
 
 
 def add_carrier_window(log):
@@ -40,6 +45,28 @@ def test_site_change_after_an_interval_does_not_move_its_position(tmp_path, dela
     assert json.loads(read_origin(reader, frames, range(64)))["position"] == expected
     latest = json.loads(read_origin(reader, range(FIRST_FRAME, log.end_frame), range(64)))
     assert latest["position"]["longitude"] == pytest.approx(expected["longitude"] + 0.5, abs=0.01)
+
+
+def test_interval_between_two_reports_uses_the_one_before_a_site_change(tmp_path):
+    log = create_log()
+    add_carrier_window(log)
+    expected = read_origin(build_index(log, tmp_path), range(FIRST_FRAME, log.end_frame), range(64))
+    frames = range(log.end_frame + 100, log.end_frame + 200)
+    for _ in range(300):
+        log.append([5])
+    change = api.SiteChange([api.SiteEntry(0, latitude=9, longitude=9)])
+    log.append([5], attachments=[encode_attachment(site_change=change)])
+    add_carrier_window(log)
+    assert read_origin(build_index(log, tmp_path), frames, range(64)) == expected
+
+
+def test_order_during_an_outage_does_not_repeat_an_area_alert(tmp_path):
+    log = create_log(LOCAL)
+    add_carrier_window(log)
+    log.append(status=Status.INSUFFICIENT, frame_count=3000)
+    append_order(log, log.end_frame - 1)
+    add_carrier_window(log)
+    assert len(list_alerts(build_index(log, tmp_path))) == 1
 
 
 def test_incident_before_a_cut_has_an_archived_position(tmp_path):

@@ -7,8 +7,8 @@
 **Cause.** A cut kept the records from each channel's last outside position until the channel was shown idle, although only a recent or latest position can be continued.
 A latest one held the log likewise while its channel was unmeasured, jammed or uncovered.
 
-**Fix.** Only a recent or latest position holds a cut back. A truncation order ends the continuation of those that are 15 s older than its frame, so each holds back one cut at most.
+**Fix.** Only a recent or latest position holds a cut back. A truncation order ends the continuation of those that are 15 s of live maps older than its frame, so each holds back one cut at most.
 
-**Cost.** Such a transmission alerts again if it is located later.
+**Cost.** Such a transmission alerts again if it is located later. The first version counted frames, and a tester (a model) got a second alert by truncating during an outage.
 
 **Tests.** The two `test_sighting_*` in `tests/gateway/test_origin_history.py`.

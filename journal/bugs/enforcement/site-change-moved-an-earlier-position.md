@@ -6,9 +6,10 @@
 
 **Cause.** A position uses reports up to 6 s past its interval, and kept only those with the newest sites. Missing rows always meant that nothing was measured.
 
-**Fix.** A report is ignored if its sites date from the interval's end or later, also if no other exists: unknown is better than another site's position.
+**Fix.** A report is ignored if its sites date from the interval's end or later. If no other exists, the same transmission's preceding report counts.
+Without that, as a tester (a model) showed, any change erased the positions of the 5 s before it.
 Reports before the cut are ignored whether or not their rows are deleted yet, and give the reason `archived`.
 
-**Cost.** The commands of 1.0.0 cannot decode that reason, so they cannot show or locate such an incident.
+**Cost.** The commands of 1.0.0 cannot decode that reason, so they cannot show or locate such an incident. A flag beside `not_measured` would suit them, but would leave the false reason in the API.
 
 **Tests.** `tests/gateway/test_origin_history.py`.

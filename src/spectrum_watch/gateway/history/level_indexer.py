@@ -18,6 +18,7 @@ from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.detector import Listings, Violation
 from spectrum_watch.gateway.history.hop_length import count_hop_frames
 from spectrum_watch.gateway.history.licences import find_covered_end_frame, load_licensing
+from spectrum_watch.gateway.history.replay_scheduler import skip_maps
 from spectrum_watch.gateway.history.sites import read_regions, read_site_history
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area, compute_gaps_km
@@ -223,8 +224,9 @@ def expire_sightings(database: sqlite3.Connection, band: Band, before_frame: int
     """At a truncation order, keep old sightings that no report has followed from continuing.
 
     Otherwise one would hold back every cut while its channel is unobserved or unmeasured.
+    An outage has no reports, so it does not age a sighting.
     """
-    recent_frame = before_frame - REPEAT_WINDOW_COUNT * get_window_size(band)
+    recent_frame = skip_maps(database, before_frame, REPEAT_WINDOW_COUNT * get_window_size(band))
     for channel, state in _read_states(database):
         if state.is_latest and state.sightings[-1].end_frame < recent_frame:
             _write_state(database, channel, _ChannelState(state.sightings, is_latest=False))

@@ -4,6 +4,7 @@ The index has one small row per segment. The levels themselves are read from the
 """
 
 import sqlite3
+from bisect import bisect_left
 from collections.abc import Sequence
 from functools import cache, lru_cache
 from typing import NamedTuple
@@ -82,7 +83,9 @@ class OriginSearch:
     ) -> None:
         """With `uses_archive`, `database` must have the rows of archived reports too."""
         self._reader, self._database = reader, database
-        self._get_sites = lru_cache(maxsize=4)(read_site_history(database).list_sites)
+        history = read_site_history(database)
+        self._get_sites = lru_cache(maxsize=4)(history.list_sites)
+        self._site_frames = sorted(item.frame for item in history.changes if item.entries)
         position = read_position(database)
         self._end_frame = position.end_frame if position else 0
         self._stored_frame = 0
@@ -150,10 +153,31 @@ class OriginSearch:
                 (channel, *bounds, length_limit, omits_licensed, MAX_REPORT_COUNT),
             )
         ]
+        later_frames = self._site_frames[bisect_left(self._site_frames, frames.stop) :][:1]
+        if not rows and later_frames and later_frames[0] < frames.stop + margin:
+            rows = self._find_earlier_rows(extent, margin)
         latest = sorted({row.log_frame for row in rows})[-MAX_REPORT_COUNT:]
         site_frame = max((row.site_frame for row in rows), default=0)
         rows = [row for row in rows if row.log_frame in latest and row.site_frame == site_frame]
         return sorted(rows, key=lambda row: (-row.sample_count, -row.log_frame))
+
+    def _find_earlier_rows(self, extent: LevelExtent, margin: int) -> list[_Row]:
+        """Return the preceding reports on the transmissions whose next report has later sites."""
+        channels, frames, length_limit, omits_licensed = extent
+        query = (
+            "SELECT log_frame, number, sample_count, strongest_id, site_frame FROM level_segments "
+            "WHERE channel = ?1 AND end_frame BETWEEN ?2 AND ?3 AND NOT (?6 AND is_licensed) "
+            "AND start_frame IN (SELECT start_frame FROM level_segments WHERE channel = ?1 "
+            "AND end_frame > ?3 AND end_frame <= ?4 AND end_frame - start_frame < ?5)"
+        )
+        bounds = max(frames.start - margin, self._stored_frame), frames.start, frames.stop + margin
+        return [
+            _Row(*row)
+            for channel in channels
+            for row in self._database.execute(
+                query, (channel, *bounds, length_limit, omits_licensed)
+            )
+        ]
 
     def _check_complete(self, end_frame: int) -> None:
         """Fail if records before `end_frame` can hold reports that a lagging index lacks."""

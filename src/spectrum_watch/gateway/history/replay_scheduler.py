@@ -6,6 +6,7 @@ stays blocked for `REORDER_TIMEOUT_S`, it skips the frames, and leaves a copy to
 All times are log positions, so the result is the same on every gateway.
 """
 
+import sqlite3
 from bisect import bisect_right
 from collections.abc import Iterator
 from math import ceil
@@ -210,6 +211,16 @@ class _LogCursor:
         bounds = [bound for item in self._head.unrecovered for bound in item if bound > frame]
         end_frame = min(end_frame, self._record.end_frame, *bounds)
         return replace(self._record, frame=frame, frame_count=end_frame - frame)
+
+
+def skip_maps(database: sqlite3.Connection, frame: int, map_count: int) -> int:
+    """Go back by `map_count` live maps. A replay starts where its outage does."""
+    query = "SELECT frame, end_frame FROM outages WHERE frame <= ? ORDER BY frame DESC"
+    for start_frame, end_frame in database.execute(query, (frame,)):
+        if frame - end_frame >= map_count:
+            break
+        frame, map_count = start_frame, map_count - max(frame - end_frame, 0)
+    return frame - map_count
 
 
 def _is_listed(head: MapRecord, frame: int) -> bool:
