@@ -14,6 +14,7 @@ from spectrum_watch.gateway.history.incidents.blocks import find_block
 from spectrum_watch.gateway.history.incidents.parts import merge_parts
 from spectrum_watch.gateway.history.incidents.settings import read_settings
 from spectrum_watch.gateway.history.level_indexer import REPEAT_WINDOW_COUNT, find_open_sighting
+from spectrum_watch.gateway.history.replay_scheduler import skip_maps
 from spectrum_watch.gateway.history.strips import HOUR_MINUTES, STRIP_CHANNELS
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.levels import get_window_size
@@ -84,7 +85,7 @@ def find_needed_frame(reader: LogReader, database: sqlite3.Connection, frame: in
     frames = [frame, *(start for start, _ in position.unrecovered)]
     frame = min(frames + [item for (item,) in pending if item is not None])
     # A level report is about the last few windows of maps.
-    frame = _skip_maps(database, frame, REPEAT_WINDOW_COUNT * get_window_size(band))
+    frame = skip_maps(database, frame, REPEAT_WINDOW_COUNT * get_window_size(band))
     if frame > min_frame:
         frame = find_open_sighting(reader, database, range(min_frame, frame))
     _, start_frame = find_block(database, max(get_block_start(frame), min_frame))
@@ -95,13 +96,3 @@ def find_regrouped_frame(database: sqlite3.Connection, band: Band, frame: int) -
     """Return the first frame that an action from `frame` on has had grouped again, or `frame`."""
     pairs = read_settings(database, band).regroupings
     return min([frame, *(anchor for action_frame, anchor in pairs if action_frame >= frame)])
-
-
-def _skip_maps(database: sqlite3.Connection, frame: int, map_count: int) -> int:
-    """Go back by `map_count` live maps. A replay starts where its outage does."""
-    query = "SELECT frame, end_frame FROM outages WHERE frame <= ? ORDER BY frame DESC"
-    for start_frame, end_frame in database.execute(query, (frame,)):
-        if frame - end_frame >= map_count:
-            break
-        frame, map_count = start_frame, map_count - max(frame - end_frame, 0)
-    return frame - map_count
