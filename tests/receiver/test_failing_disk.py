@@ -112,10 +112,11 @@ def test_file_that_cannot_be_opened_counts_as_unreadable(directory, monkeypatch,
 
 @pytest.mark.parametrize("filler", [b"\0", b"\xff"])
 @pytest.mark.parametrize("is_running", [False, True])
-def test_damaged_page_is_reported_and_its_frames_are_not_called_skipped(filler, is_running):
+@pytest.mark.parametrize("offset", [0, 4096])
+def test_damaged_page_is_reported_and_its_frames_are_not_called_skipped(filler, is_running, offset):
     files = create_stored_files()
     driver, log = IngestDriver(files), files[LOG_FILE]
-    files[LOG_FILE] = log[:4096] + filler * 4096 + log[8192:]
+    files[LOG_FILE] = log[:offset] + filler * 4096 + log[offset + 4096 :]
     if not is_running:
         driver = IngestDriver(files)
     driver.send_frames(310)
@@ -125,3 +126,11 @@ def test_damaged_page_is_reported_and_its_frames_are_not_called_skipped(filler, 
     assert driver.ingest.problem is None
     assert {driver.get_outcome(frame) for frame in lost} == {Outcome.INVALID}
     assert "damaged" in driver.ingest.problem
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/damaged-page-was-called-skipped.md")
+def test_damaged_last_page_is_reported():
+    files = create_stored_files()
+    driver = IngestDriver(files | {LOG_FILE: files[LOG_FILE][:-4096] + bytes(4096)})
+    driver.send_frames(310)
+    assert driver.get_outcome(FRAMES[-1]) is Outcome.INVALID

@@ -1,5 +1,6 @@
 """The `radio` command, as a process that feeds a real cluster."""
 
+import os
 import re
 import subprocess
 import time
@@ -77,6 +78,15 @@ def test_pipe_gives_its_channels(cluster, subscriber):
         _, errors = process.communicate(timeout=60)
     assert process.returncode == 0, errors
     assert wait_for_channels(subscriber, first_frame) == EXPECTED_CHANNELS
+
+
+def test_named_pipe_without_a_writer_is_logged(cluster, subscriber, tmp_path):
+    os.mkfifo(path := tmp_path / "samples")
+    arguments = ["radio", cluster.directory, 0, path, *RAW_OPTIONS]
+    with start_command(*arguments, stderr=subprocess.PIPE) as process:
+        assert any(b"no samples arrive" in line for line in process.stderr)
+        path.write_bytes(b"")
+        assert b"the stream ended" in process.communicate(timeout=60)[1]
 
 
 def test_clipped_frames_are_not_sent(cluster, subscriber, tmp_path):

@@ -115,3 +115,9 @@ def test_margins_do_not_cross_a_gap(tmp_path):
     spans = {item.frame: (item.components[0], item.components[-1]) for item in frames}
     starts = {1: 50, 2: 150, 3: 250, 7: 550, 8: 650, 9: 750}
     assert spans == {frame: (start, start + 199) for frame, start in starts.items()}
+
+
+def test_frequency_option_is_refused_for_a_recording_that_retunes(tmp_path):
+    path = write_recording(tmp_path, captures=[{}, {"sample_start": 500, "frequency": 2e8}])
+    with pytest.raises(InputError, match="--frequency is ambiguous"):
+        open_recording(path, Overrides(centre_hz=1e8))

@@ -10,9 +10,9 @@
 | In an outage of any age, a frame that seemed early waited a link timeout, and each new link restarted that wait | The receiver awaited a probe that no node could answer | Nothing is deferred once the cluster has been silent for a link timeout |
 | A measurement that awaited a probe could be stored under the next matrix | The check of a matrix change counted only stored measurements | It counts deferred ones too |
 
-**What remains.** In 7 of 2,400 seeds of `test_no_early_measurement_is_proven_and_no_correct_one_is_lost` (5000 to 7399), early frames pass as proven.
+**Found with it, and [fixed later](suspension-proved-early-frames.md).** In 7 of 2,400 seeds of `test_no_early_measurement_is_proven_and_no_correct_one_is_lost` (5000 to 7399), early frames passed as proven.
 Two are suspensions that equal the lead. In five, 2 to 10 frames arrived just before a suspension, also with the cluster up. One frame
-there always equals the start of a backlog. Both are in the limits of `docs/guarantees.md`.
+there always equals the start of a backlog.
 
 **Tests.** `test_correct_frames_between_two_equal_steps_stay_valid`, `test_backlog_does_not_prove_the_early_measurements_that_it_conflicts_with`,
 `test_jitter_beyond_the_run_limit_leaves_nothing_unproven`, `test_frame_that_seems_early_is_acknowledged_with_the_next_commit_during_an_outage`,

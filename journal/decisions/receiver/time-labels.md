@@ -34,8 +34,8 @@ Anything else is unproven. That closes no frame, and is used only by a recovered
 
 ## What remains
 
-- A lead, a suspension equal to it within 0.25 s, and a correction are together undetectable. So are up to 10 early frames that arrive just before a
-  suspension, which look like the start of a backlog ([measured](../../bugs/receiver/runs-took-other-frames.md)).
+- A pause that the wall clock does not show can hide a lead of the same length, or up to 10 early frames just before it.
+  [Any other suspension](../../bugs/receiver/suspension-proved-early-frames.md) leaves them unproven.
 - Frames that arrive between two reboots without any contact with the cluster are unproven, although the wall clock used to judge most of them correctly.
 - A wrong label that arrives after its frame has begun equals a delayed measurement.
 

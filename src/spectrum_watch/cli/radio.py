@@ -128,7 +128,8 @@ def run_radio(
     with Sender(cluster, receiver_ids, analysers, count_cores()) as sender:
         sender.wait_until_ready()
         if is_live:
-            descriptor = 0 if path == Path("/dev/stdin") else os.open(path, os.O_RDONLY)
+            flags = os.O_RDONLY | os.O_NONBLOCK  # A named pipe would block until it has a writer.
+            descriptor = 0 if path == Path("/dev/stdin") else os.open(path, flags)
             framer = StreamFramer(band, tunings[0], dtype, channelizer.margin_count)
             frames = read_stream(descriptor, framer)
         else:

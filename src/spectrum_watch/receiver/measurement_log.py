@@ -221,8 +221,9 @@ class MeasurementLog:
         for extent in _group_extents(self._scan_file()):
             if end_slot < extent.slot:
                 self._allocator.release_empty(end_slot, extent.slot)
-                if extent.frame - end_frame == extent.slot - end_slot:  # They were one extent.
-                    self.lost.add_range(end_frame, extent.frame)
+                first_frame = extent.frame - (extent.slot - end_slot)
+                if first_frame == end_frame or not self._is_erased(extent.slot - 1):
+                    self.lost.add_range(max(first_frame, 0), extent.frame)  # They were one extent.
             values.extend(extent)
             end_slot, end_frame = extent.end_slot, extent.end_frame
         self._allocator.release_empty(end_slot, self._allocator.slot_count)
@@ -237,6 +238,10 @@ class MeasurementLog:
                 self._index_candidate(extent.clip_frames(frame, frame + 1))
         if newest := self.index.find_extent(self.index.find_span(0, FRAME_LIMIT).stop - 1):
             self._newest_slot = newest.slot
+
+    def _is_erased(self, slot: int) -> bool:
+        """Damage ends at a sector's boundary, and so normally leaves a part of a slot."""
+        return not any(self._read_available(slot * self._slot_bytes, (slot + 1) * self._slot_bytes))
 
     def _index_candidate(self, extent: Extent) -> None:
         """Keep the higher revision of one frame. At a tie, every start selects the same slot."""

@@ -180,6 +180,15 @@ def _check_capture_rates(captures: list[dict[str, Any]], metadata: _Metadata) ->
                 )
 
 
+def _check_overrides(captures: list[_Capture], overrides: Overrides) -> None:
+    for option, value, stated in (
+        ("--sample-rate", overrides.sample_rate_hz, {item.sample_rate for item in captures}),
+        ("--frequency", overrides.centre_hz, {item.frequency for item in captures}),
+    ):
+        if value is not None and len(stated - {None}) > 1:
+            raise InputError(f"{option} is ambiguous, because its captures state different values")
+
+
 def _check_metadata(
     metadata: _Metadata, byte_count: int, sample_bytes: int, first_sample: int
 ) -> None:
@@ -216,8 +225,7 @@ def _split_captures(metadata: _Metadata, data: Bytes, overrides: Overrides) -> l
     )
     first_sample = header.offset if first_index >= header.offset else 0
     _check_metadata(metadata, len(data), sample_bytes, first_sample)
-    if overrides.sample_rate_hz and len({capture.sample_rate for capture in captures} - {None}) > 1:
-        raise InputError("its captures have different sample rates, so --sample-rate is ambiguous")
+    _check_overrides(captures, overrides)
     segments: list[Segment] = []
     header_bytes, end_s = 0, 0.0
     origin: datetime | None = None

@@ -168,6 +168,8 @@ class Sender:
             radio.skip_to(frame)
 
     def _wait_until(self, unix_time: float) -> None:
+        if (delay_s := unix_time - time.time()) > WARNING_PERIOD_S:
+            logger.warning("the recording's next frame is due in %.0f s", delay_s)
         while (delay_s := unix_time - time.time()) > 0:
             time.sleep(min(delay_s, POLL_PERIOD_S))
             if delay_s > POLL_PERIOD_S:

@@ -1,0 +1,13 @@
+# A frame with a lost USB block was sent
+
+**Found by** an independent tester (a model). Each loss of 3.4 ms gave one map with up to 15 idle channels around a carrier, and no log line.
+
+**Cause.** A step of the arrival offset under half a frame counted as jitter, so the frame with the phase jump was sent.
+
+**Fix.** An SDR loses whole blocks, so the tolerance is now half of the time between two blocks, and at least 0.5 ms.
+
+**No fix exists for smaller losses.** A carrier that loses a few samples has the same samples as one that changes its phase, whose sidebands are real. Only the arrival time differs, by less than its jitter.
+
+**Cost.** Each loss omits about 0.6 s: with one a second, 737 of 2,000 frames had maps. A frame waits for a read within the smaller tolerance.
+
+**Test.** `test_no_frame_spans_a_lost_block`.
