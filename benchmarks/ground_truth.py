@@ -27,7 +27,14 @@ from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.statistics import Shape, compute_minimum_initial_roster_size
 
-FAMILIES = (*MATRIX_FAMILIES, "overlapping-sub-band", "leaking-sub-band", "binary", "hadamard")
+FAMILIES = (
+    *MATRIX_FAMILIES,
+    "overlapping-sub-band",
+    "leaking-sub-band",
+    "rotated-sub-band",
+    "binary",
+    "hadamard",
+)
 PROBE_MARGIN_DB = 3
 """An emitter counts if its power is this far above its own map's limit."""
 _SHAPES = (16, 32), (16, 256), (32, 64), (32, 128), (32, 512), (64, 128), (64, 512), (64, 2048)

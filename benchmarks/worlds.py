@@ -122,6 +122,11 @@ def create_matrix(world: World, receiver: int) -> NDArray[np.float32]:
             matrix *= abs(centres - channels / channel_count) < 0.7 / band_count
         case "leaking-sub-band":
             matrix *= np.where(rows % band_count == channels * band_count // channel_count, 1, 0.1)
+        case "rotated-sub-band":
+            rotation = np.linalg.qr(generator.standard_normal((row_count, row_count))).Q
+            matrix = np.float32(rotation) @ (
+                matrix * (rows % band_count == channels * band_count // channel_count)
+            )
         case "binary":
             matrix = np.float32(matrix > 0)
         case "hadamard":

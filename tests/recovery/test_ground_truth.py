@@ -23,7 +23,7 @@ FOUR_SUB_BANDS = World(1, 120, "sub-band", channel_count=512)
 @pytest.mark.parametrize("family", FAMILIES)
 def test_random_worlds_list_no_idle_channel_and_state_true_limits(family):
     worlds = [
-        draw_conditions(seed, family) for seed in range(FAMILIES.index(family), 68, len(FAMILIES))
+        draw_conditions(seed, family) for seed in range(FAMILIES.index(family), 72, len(FAMILIES))
     ]
     total = add_verdicts([judge_maps(item, 3) for item in worlds])
     assert total.idle_count == 0
@@ -34,6 +34,9 @@ def test_random_worlds_list_no_idle_channel_and_state_true_limits(family):
     "conditions",
     [
         Conditions(FOUR_SUB_BANDS, 30, occupied_fraction=0.75),
+        Conditions(
+            World(1, 120, "rotated-sub-band", channel_count=512), 30, occupied_fraction=0.75
+        ),
         Conditions(FOUR_SUB_BANDS, 20, sub_band_noise_db=6),
         Conditions(
             World(1, 200, "overlapping-sub-band", channel_count=512), 12, sub_band_noise_db=10

@@ -48,8 +48,8 @@ def _has_uneven_means(columns: NDArray[np.float32], whitening: NDArray[np.float6
 
     Those hold little of a measurement's noise, so that share lowers an idle term's mean.
     """
-    gains, directions = np.linalg.eigh(whitening)
-    attenuated = directions[:, gains < _MAX_ATTENUATED_GAIN * np.median(gains)]
+    _, gains, directions = np.linalg.svd(whitening)
+    attenuated = directions.T[:, gains < _MAX_ATTENUATED_GAIN * np.median(gains)]
     shares = ((columns @ attenuated) ** 2).sum(axis=1)
     return bool(shares.var() * len(gains) ** 2 > _MAX_EVEN_VARIANCE)
 

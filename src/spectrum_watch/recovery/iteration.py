@@ -62,7 +62,7 @@ class Iteration:
             if query.reports_sensitivity:
                 table = _omit_sensitivity_rows(table)
                 reports = decode_sensitivities(query, total.levels, len(query.states) - 1)
-                has_sub_bands = bool(reports and 2 * reports.has_sub_bands.sum() >= count)
+                has_sub_bands = reports is not None and reports.is_mostly_sub_bands
             if len(total.votes):
                 law = build_width(shape.projection_count, query.proposal_threshold).law
                 scans = summarize_scans(*table[:3], law, total.votes, count).tobytes()

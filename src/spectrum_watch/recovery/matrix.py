@@ -15,6 +15,7 @@ from spectrum_watch.recovery.statistics import Shape
 ENTRY_HASH_BYTES = 64
 GEOMETRY_HASH_BYTES = 32
 _MEAN_BLOCK_SIZE = 16  # Adjacent columns use nearly the same rows if sub-bands overlap.
+_MIN_LINK_RATIO = 1e-3  # Above the rounding of float32, which close eigenvalues amplify.
 
 # Relative to the largest eigenvalue of A A^T. Below it, float32 rounding dominates a whitened row.
 _MIN_EIGENVALUE_RATIO = 1e-11
@@ -28,11 +29,12 @@ class PreparedMatrix:
     columns: NDArray[np.float32]
     """Shape [N, M]: each channel's column is contiguous."""
     whitening: NDArray[np.float64] | None
-    """The symmetric [M, M] transform to apply to each measurement, if the rows were correlated."""
+    """The [M, M] transform T that turns a measurement y into y T, if the rows were correlated or
+    mixed the sub-bands."""
     column_norms: NDArray[np.float64]
     """Each column's norm before normalisation, including the gain of the whitening."""
     row_spread: float
-    """M tr(C²) / tr(C)² before whitening. It is about 1 + (M - 1) / N for independent entries."""
+    """M tr(C²) / tr(C)² before whitening, or 0 if the rows were not correlated."""
 
 
 def compute_fingerprint(matrix: NDArray[np.float32]) -> bytes:
@@ -106,17 +108,54 @@ def prepare_matrix(matrix: NDArray[np.float32]) -> PreparedMatrix:
         raise InputError("the projection matrix has linearly dependent rows")
     spread = shape.projection_count * (eigenvalues**2).sum() / eigenvalues.sum() ** 2
     max_excess = 1.5 * shape.projection_count / shape.channel_count
-    plain = columns.astype(np.float32)
+    whitening = None
     # With partners, there are fewer independent columns. Whitening by so few would amplify noise.
-    if spread <= 1 + max_excess or spread <= 1 + max_excess * find_partners(plain).redundancy:
-        return PreparedMatrix(shape, plain, None, norms, spread)
-    eigenvalues, eigenvectors = np.linalg.eigh(covariance)
-    # Scores ignore scale. The mean eigenvalue keeps residual levels in the measurement's unit.
-    whitening = (eigenvectors * np.sqrt(eigenvalues.mean() / eigenvalues)) @ eigenvectors.T
-    columns = columns @ whitening
-    norms *= np.linalg.norm(columns, axis=1)
-    whitened = _normalize_columns(columns).astype(np.float32)
-    return PreparedMatrix(shape, whitened, whitening, norms, spread)
+    is_correlated = spread > 1 + max_excess and (
+        spread > 1 + max_excess * find_partners(columns.astype(np.float32)).redundancy
+    )
+    if is_correlated:
+        eigenvalues, eigenvectors = np.linalg.eigh(covariance)
+        # Scores ignore scale. The mean eigenvalue keeps residual levels in the measurement's unit.
+        whitening = (eigenvectors * np.sqrt(eigenvalues.mean() / eigenvalues)) @ eigenvectors.T
+        columns = columns @ whitening
+        norms *= np.linalg.norm(columns, axis=1)
+        _normalize_columns(columns)
+    if (rotation := _find_sub_band_rotation(columns)) is not None:
+        columns, whitening = (
+            columns @ rotation,
+            rotation if whitening is None else whitening @ rotation,
+        )
+    return PreparedMatrix(
+        shape, columns.astype(np.float32), whitening, norms, spread * is_correlated
+    )
+
+
+def _find_sub_band_rotation(columns: NDArray[np.float64]) -> NDArray[np.float64] | None:
+    """Return the rotation that gives each sub-band its own rows, if the rows mix sub-bands.
+
+    Every weighted sum of the columns' outer products keeps the sub-bands' subspaces apart. So each
+    eigenvector of one such sum lies in one subspace, and another sum shows which.
+    """
+    random_bytes = hashlib.shake_128(b"sub-band rotation").digest(4 * len(columns))
+    weights = np.frombuffer(random_bytes, "<i2").reshape(2, -1) / 2**15
+    first, second = ((columns.T * row) @ columns for row in weights)
+    rotation = np.linalg.eigh(first)[1]
+
+    def count_sets(products: NDArray[np.float64]) -> int:
+        is_linked = np.abs(products) > _MIN_LINK_RATIO * np.sqrt(np.mean(products**2))
+        return int(label_linked_rows(is_linked).max()) + 1
+
+    return (
+        rotation if count_sets(second) == 1 < count_sets(rotation.T @ second @ rotation) else None
+    )
+
+
+def label_linked_rows(is_linked: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Return each row's connected component in the symmetric graph `is_linked`, from 0."""
+    is_linked = is_linked | np.eye(len(is_linked), dtype=np.bool_)
+    for _ in range(len(is_linked).bit_length()):
+        is_linked = is_linked.astype(np.float32) @ is_linked > 0
+    return np.unique(is_linked.argmax(axis=1), return_inverse=True)[1].astype(np.int64)
 
 
 def _normalize_columns(columns: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -78,7 +78,8 @@ class LocalPursuit:
         self.matrix = replace(prepared, columns=exact)
         nibbles = packed.view(np.int32).reshape(packed_shape)
         pack_columns(exact, nibbles)
-        whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening
+        # The kernels multiply by it from the left.
+        whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening.T.copy()
         structure = analyze_structure(prepared)
         self.codes = code_bytes.reshape(-1, MAX_SKETCH_COUNT)
         """Each channel's sketches, and then a row with the dependence and the front end's code."""

@@ -16,8 +16,8 @@ An answer holds the 8-bit, 16-bit and 24-bit codes, then the scans, each in the 
     uint16    MEMBERS: the residual level, (dB + LEVEL_OFFSET_DB) * LEVEL_CODES_PER_DB, rounded to
               an odd code if the fit is exact and otherwise to an even one
               With SENSITIVITY, a structured matrix instead describes its worst channel:
-              MIN_SENSITIVITY_CODE + 64 * the loss in half dB + 32 if it has sub-bands + the
-              largest possible term, up to 31
+              MIN_SENSITIVITY_CODE + 128 * the loss in dB + 64 if its confirming terms are
+              logarithmic + 32 if it has sub-bands + the largest possible term, up to 31
     uint16    the front end's code (`receiver_levels.py`)
     uint24    NON_MEMBERS: the term of each ordered candidate outside the state
     bits      SCAN, per proposal in ascending channel order: the gap to the previous proposal as a
@@ -76,9 +76,8 @@ LEVEL_OFFSET_DB = 1100
 LEVEL_CODES_PER_DB = 32
 MIN_SENSITIVITY_CODE = 0xF000
 """As a level, it would exceed the range of float32."""
-LOSS_CODES_PER_DB = 2
-MAX_LOSS_CODE = 63
-SUB_BAND_BIT = 32
+MAX_LOSS_DB = 31
+SUB_BAND_BIT, LOGARITHMIC_BIT, LOSS_UNIT = 32, 64, 128
 THRESHOLD_CODES_PER_TERM = 256
 MIN_WEIGHT = 2
 MAX_WEIGHT = 255

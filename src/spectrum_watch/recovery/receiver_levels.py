@@ -14,7 +14,8 @@ from spectrum_watch.recovery.matrix import PreparedMatrix
 from spectrum_watch.recovery.query import (
     LEVEL_CODES_PER_DB,
     LEVEL_OFFSET_DB,
-    LOSS_CODES_PER_DB,
+    LOGARITHMIC_BIT,
+    LOSS_UNIT,
     MIN_SENSITIVITY_CODE,
     REPORT_MEMBERS,
     SUB_BAND_BIT,
@@ -46,9 +47,15 @@ class Sensitivities(NamedTuple):
     is_structured: NDArray[np.bool_]
     """Where it is not, the other fields mean nothing."""
     has_sub_bands: NDArray[np.bool_]
-    losses_db: NDArray[np.float64]
+    is_logarithmic: NDArray[np.bool_]
+    """Whether its confirming terms are. See `kernels/structured.py`."""
+    losses_db: NDArray[np.int64]
     """The emitter's power, over the part that its term shows."""
     max_terms: NDArray[np.int64]
+
+    @property
+    def is_mostly_sub_bands(self) -> bool:
+        return bool(2 * self.has_sub_bands.sum() >= len(self.has_sub_bands))
 
 
 def encode_front_end(
@@ -79,11 +86,11 @@ def decode_sensitivities(query: Query, data: bytes, state_index: int) -> Sensiti
     codes = rows[:, _find_level_column(query, index)].astype(np.int64) - MIN_SENSITIVITY_CODE
     if not (is_structured := codes >= 0).any():
         return None
-    losses, rest = np.divmod(codes, 2 * SUB_BAND_BIT)
-    has_sub_bands = is_structured & (rest >= SUB_BAND_BIT)
+    codes *= is_structured
     return Sensitivities(
-        is_structured, has_sub_bands, losses / LOSS_CODES_PER_DB, rest % SUB_BAND_BIT
-    )
+        is_structured, codes & SUB_BAND_BIT > 0, codes & LOGARITHMIC_BIT > 0, codes // LOSS_UNIT,
+        codes % SUB_BAND_BIT,
+    )  # fmt: skip
 
 
 def _find_level_column(query: Query, state_index: int) -> int:

@@ -13,12 +13,13 @@ than a sixth of the others do. See journal/decisions/fusion/detection-limit.md.
 """
 
 import math
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from spectrum_watch.recovery.kernels.algebra import Floats, Integers, compile_entry_point
+from spectrum_watch.recovery.kernels.structured import compute_logarithmic_term
 from spectrum_watch.recovery.query import LEVEL_CODES_PER_DB
 from spectrum_watch.recovery.receiver_levels import ReceiverLevels, Sensitivities
 from spectrum_watch.recovery.statistics import Shape, compute_threshold
@@ -47,20 +48,30 @@ def estimate_detection_limit(
         weakest_score = count + scores.min() * math.sqrt(count * shape.term_variance)
         required_score = max(required_score, weakest_score)
     loss_db = 10 * math.log10(shape.projection_count / dimension)
-    return _solve_limit(levels.codes, required_score, dimension, loss_db, sensitivities)
+    solve = partial(_solve_limit, shape, levels.codes, dimension, loss_db)
+    limit_db = solve(required_score, sensitivities)
+    if limit_db is None or sensitivities is None or not sensitivities.is_logarithmic.any():
+        return limit_db
+    # That limit confirms the channel. It must also be selected, by terms that are not logarithmic.
+    bounded = sensitivities._replace(is_logarithmic=np.zeros(count, np.bool_))
+    selection_db = solve(
+        compute_threshold(shape, count, sensitivities.is_mostly_sub_bands), bounded
+    )
+    return None if selection_db is None else max(limit_db, selection_db)
 
 
 def estimate_whitened_detection_limit(shape: Shape, levels: ReceiverLevels) -> float | None:
     """Return the limit of a covariance map. Its `levels` allow for the suppressed dimensions."""
     required_score = compute_threshold(shape, len(levels.codes))
-    return _solve_limit(levels.codes, required_score, shape.projection_count // 2, 0.0, None)
+    return _solve_limit(shape, levels.codes, shape.projection_count // 2, 0.0, required_score, None)
 
 
 def _solve_limit(
+    shape: Shape,
     codes: NDArray[np.int32],
-    required_score: float,
     dimension: int,
     loss_db: float,
+    required_score: float,
     sensitivities: Sensitivities | None,
 ) -> float | None:
     """`dimension` and `loss_db` hold for the receivers whose matrices are not structured."""
@@ -78,22 +89,25 @@ def _solve_limit(
             (2 * np.arange(_QUANTILE_COUNT) + 1) * len(hearing) // (2 * _QUANTILE_COUNT)
         ]
         losses_db, dimensions = np.full(len(sample), loss_db), np.full(len(sample), dimension)
+        laws = dimensions
     else:
         sample, is_structured = hearing, sensitivities.is_structured[hearing]
         losses_db = np.where(is_structured, sensitivities.losses_db[hearing], loss_db)
         dimensions = np.where(is_structured, sensitivities.max_terms[hearing], dimension)
-    distinct = sorted(set(dimensions.tolist()))
+        laws = np.where(sensitivities.is_logarithmic[hearing], -dimensions, dimensions)
+    distinct = sorted(set(laws.tolist()))
+    tables = [_tabulate_moments(abs(law), law < 0, shape.projection_count) for law in distinct]
     chosen = codes[sample].astype(np.int64)  # The level of an exact fit is no radio's noise.
     limit_db: float = _find_power(
         np.where(chosen & 1, chosen, np.maximum(chosen, min_code)), losses_db, dimensions,
-        np.array(list(map(_tabulate_moments, distinct))), np.searchsorted(distinct, dimensions),
+        np.array(tables), np.searchsorted(distinct, laws),
         len(hearing) / len(sample), deaf_count, required_score,
     )  # fmt: skip
     return limit_db if limit_db < math.inf else None
 
 
 @lru_cache(maxsize=256)
-def _tabulate_moments(dimension: int) -> Floats:
+def _tabulate_moments(dimension: int, is_logarithmic: bool, projection_count: int) -> Floats:
     """Return a term's mean and variance by SNR, integrating over the angle with b = sin²."""
     if dimension < 2:  # The term is the same with any emitter.
         return np.tile([float(dimension), 0.0], (2 * _MAX_SNR_DB + 2, 1))
@@ -102,7 +116,10 @@ def _tabulate_moments(dimension: int) -> Floats:
     weights /= weights.sum()
     gains = 1 + 10 ** (np.arange(-_MAX_SNR_DB, _MAX_SNR_DB + 2) / 10)
     signals = np.outer(gains, np.sin(angles) ** 2)
-    terms = dimension * signals / (signals + np.cos(angles) ** 2)
+    shares = signals / (signals + np.cos(angles) ** 2)
+    terms = dimension * shares
+    if is_logarithmic:
+        terms = np.vectorize(compute_logarithmic_term)(shares, dimension, projection_count)
     means = np.vecdot(terms, weights)
     return np.column_stack([means, np.vecdot(terms**2, weights) - means**2])
 

@@ -97,7 +97,7 @@ def compute_minimum_initial_roster_size(shape: Shape) -> int:
     """Return the smallest roster for a new cluster, which also allows for the terms' variance.
 
     With 60% contributing, one term of M and the other, idle terms pass the threshold in at most
-    MAX_SINGLE_RECEIVER_PROBABILITY of the frames.
+    MAX_SINGLE_RECEIVER_PROBABILITY of the frames, and an emitter that all of them hear can pass it.
     """
     from scipy.special import gammaincc
 
@@ -106,6 +106,7 @@ def compute_minimum_initial_roster_size(shape: Shape) -> int:
         contributor_count = -(-3 * roster_size // 5)
         min_sum = compute_threshold(shape, contributor_count) - shape.projection_count
         probability = gammaincc((contributor_count - 1) / variance, min_sum / variance)
-        if probability <= MAX_SINGLE_RECEIVER_PROBABILITY:
+        can_detect = min_sum < shape.projection_count * (contributor_count - 1)
+        if can_detect and probability <= MAX_SINGLE_RECEIVER_PROBABILITY:
             break
     return roster_size

@@ -14,13 +14,13 @@ from spectrum_watch.recovery.kernels.structured import (
     SCRATCH_ROW_COUNT,
     Structure,
 )
-from spectrum_watch.recovery.matrix import PreparedMatrix
+from spectrum_watch.recovery.matrix import PreparedMatrix, label_linked_rows
 from spectrum_watch.recovery.partners import find_partners, measure_partner_share
 
 _CHANCE_SIGMA = 5.0
 """The significance from which rows count as orthogonal, or as correlated before whitening."""
-_MIN_ENTRY = 1e-6
-"""A smaller entry of a unit column is a zero that whitening has rounded."""
+_MIN_ENTRY = 1e-3
+"""A smaller entry of a unit column counts as 0. A transform of the rows leaves such errors."""
 _MIN_PROFILE_RATIO = 1.4
 """Of the variance of the rows' correlations in magnitude, to the most that chance gives."""
 _MIN_CONCENTRATION_RATIO = 2.0
@@ -34,7 +34,7 @@ def analyze_structure(matrix: PreparedMatrix) -> Structure:
     orthogonality = _measure_orthogonality(matrix, squares)
     profiles, bands = _find_disjoint_bands(columns)
     # The rows of a transform have envelopes too, but each receiver's are different.
-    is_transform = orthogonality > 0.5 and matrix.whitening is None
+    is_transform = orthogonality > 0.5 and not matrix.row_spread
     if len(profiles) == 1 and not is_transform:
         overlapping = _find_profiles(columns, len(columns) / partners.redundancy)
         if len(overlapping):
@@ -56,7 +56,7 @@ def analyze_structure(matrix: PreparedMatrix) -> Structure:
 def _measure_orthogonality(matrix: PreparedMatrix, squares: Columns) -> float:
     """Return 1 if the rows are orthogonal, and 0 if they are as correlated as independent ones."""
     size, channel_count = matrix.shape.projection_count, matrix.shape.channel_count
-    if matrix.whitening is not None:  # A few independent matrices are whitened by chance.
+    if matrix.row_spread:  # A few independent matrices are whitened by chance.
         limit = _compute_mean_square_quantile(size * (size + 1) / 2 - 1, _CHANCE_SIGMA)
         return float((matrix.row_spread - 1) * channel_count / (size - 1) > limit)
     pairs = np.triu_indices(size, 1)
@@ -84,14 +84,11 @@ def _find_disjoint_bands(columns: Columns) -> tuple[Floats, Integers]:
     """
     size = columns.shape[1]
     is_used = (np.abs(columns) > _MIN_ENTRY).astype(np.float32)
-    is_linked = is_used.T @ is_used > 0
-    for _ in range(size.bit_length()):
-        is_linked = is_linked.astype(np.float32) @ is_linked > 0
-    first_rows, bands = np.unique(is_linked.argmax(axis=1), return_inverse=True)
-    if 2 * len(first_rows) > size:
-        return np.full((1, size), 1 / size), np.zeros(size, np.int64)
-    members = is_linked[first_rows]
-    return members / members.sum(axis=1, keepdims=True), bands.astype(np.int64)
+    bands = label_linked_rows(is_used.T @ is_used > 0)
+    if 2 * (bands.max() + 1) > size:
+        bands[:] = 0
+    members = bands == np.arange(bands.max() + 1)[:, None]
+    return members / members.sum(axis=1, keepdims=True), bands
 
 
 def _find_profiles(columns: Columns, independent_count: float) -> Floats:

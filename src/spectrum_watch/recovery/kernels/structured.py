@@ -5,7 +5,8 @@
 - *Orthogonal rows* fix the sum of all N terms, so fitting k channels raises the others' mean to
   N / (N - k). Every term is divided by that.
 - In *sub-bands*, an idle term follows the residual's power in its column's rows. The residual is
-  *equalized* to the same power in each.
+  *equalized* to the same power in each. Such a term cannot exceed the sub-band's free dimensions,
+  so disjoint sub-bands confirm their members by a *logarithmic* term, which can.
 - A column's *partners* are correlated with it. Its term uses the unit part outside the fitted ones.
   A member is *confirmed* by its term with all partners fitted, which no partner's emitter raises.
 - A *sparse* column's term varies more if the residual lies in few rows. A confirming term is
@@ -16,6 +17,8 @@ A *cosine* is the square root of a term over M. Vectors have the padded length.
 
 import math
 from typing import NamedTuple
+
+from numba.extending import register_jitable
 
 from spectrum_watch.recovery.kernels.algebra import (
     Columns,
@@ -31,6 +34,8 @@ from spectrum_watch.recovery.kernels.simd import keep_loops_compact
 from spectrum_watch.recovery.statistics import DEPENDENT_COLUMN_ENERGY
 
 MAX_PARTNER_COUNT = 8
+_MAX_LOGARITHMIC_TERM = 16.0
+"""Two columns of a small sub-band with ±1 entries can be equal by chance."""
 # The rows of `Structure.scratch`.
 EQUALIZED_ROW, CHANGE_ROW, FREEDOM_ROW, WEIGHT_ROW, SQUARE_ROW, ZERO_ROW = range(6)
 _OMITTED_ROW, _ENERGY_ROW, _GAIN_ROW, _PARTNER_ROW = range(6, 10)
@@ -185,17 +190,36 @@ def confirm_member(
                 count + (scale > 0),
             )
     add_scaled_row(omitted, product / energy, change)
+    peak = 0
+    for row in range(size):
+        peak = row if abs(column[row]) > abs(column[peak]) else peak
+    profile = structure.profiles[structure.bands[peak] if len(structure.bands) else peak]
+    row_weight = multiply_rows(profile, profile)
+    freedom = max(multiply_rows(scratch[FREEDOM_ROW], profile) + (1 - count) * row_weight, 0.0)
     equalize_residual(structure, columns, fitted, omitted, floor)
+    if has_logarithmic_terms(structure):
+        power = multiply_rows(scratch[SQUARE_ROW], profile)
+        share = product**2 / energy * row_weight / power if size * power > floor else 0.0
+        return math.sqrt(compute_logarithmic_term(share, freedom / row_weight, size) / size)
     term = size * multiply_rows(scratch[EQUALIZED_ROW], column) ** 2
     if len(structure.partner_rules):  # The partners leave less of the column than chance would.
-        peak = 0
-        for row in range(size):
-            peak = row if abs(column[row]) > abs(column[peak]) else peak
-        profile = structure.profiles[structure.bands[peak] if len(structure.bands) else peak]
-        freedom = multiply_rows(scratch[FREEDOM_ROW], profile)
-        freedom = max(freedom + (1 - count) * multiply_rows(profile, profile), 0.0)
         term = size * freedom * multiply_rows(scratch[EQUALIZED_ROW], change) ** 2 / energy
     return math.sqrt(min(term, 1 + (term - 1) / measure_widening(structure, size)) / size)
+
+
+@compile_inline
+def has_logarithmic_terms(structure: Structure) -> bool:
+    return len(structure.profiles) > 1 and len(structure.bands) > 0 and not structure.concentration
+
+
+@register_jitable
+def compute_logarithmic_term(share: float, dimension: float, size: int) -> float:
+    """Return the term of a channel that has `share` of the energy in `dimension` dimensions.
+
+    It is the likelihood ratio with Bartlett's correction, scaled to the null law's tail.
+    """
+    ratio = -max(dimension - 1.5, 0.0) * math.log(max(1 - share, 1e-12))
+    return min(max(ratio, 0.0) * (size - 1) / (size + 2), _MAX_LOGARITHMIC_TERM, size)
 
 
 @compile_leaf

@@ -32,12 +32,14 @@ from spectrum_watch.recovery.kernels.structured import (
     correlate_channel,
     equalize_residual,
     get_partner,
+    has_logarithmic_terms,
     measure_widening,
 )
 from spectrum_watch.recovery.query import (
-    LOSS_CODES_PER_DB,
+    LOGARITHMIC_BIT,
+    LOSS_UNIT,
     MAX_COARSE_CODE,
-    MAX_LOSS_CODE,
+    MAX_LOSS_DB,
     MIN_SENSITIVITY_CODE,
     SUB_BAND_BIT,
 )
@@ -177,9 +179,10 @@ def write_worst_channel(
     max_term /= math.sqrt(1 + (structure.concentration * max_term) ** 2 / (2 * size))
     max_term *= 1 - structure.concentration * (1 - share)
     share *= efficiency * structure.partner_share / measure_widening(structure, size)
-    loss = int(0.5 - 10 * LOSS_CODES_PER_DB * math.log10(max(share, 1e-9)))
-    code = min(int(max(max_term + 0.25, 0.0)), SUB_BAND_BIT - 1) if loss <= MAX_LOSS_CODE else 0
-    code += SUB_BAND_BIT * (2 * min(loss, MAX_LOSS_CODE) + (len(structure.profiles) > 1))
+    loss_db = int(0.75 - 10 * math.log10(max(share, 1e-9)))
+    code = min(int(max(max_term + 0.25, 0.0)), SUB_BAND_BIT - 1) if loss_db <= MAX_LOSS_DB else 0
+    code += SUB_BAND_BIT * (len(structure.profiles) > 1) + LOSS_UNIT * min(loss_db, MAX_LOSS_DB)
+    code += LOGARITHMIC_BIT * has_logarithmic_terms(structure)
     output[0], output[1] = code & 255, MIN_SENSITIVITY_CODE + code >> 8
 
 
