@@ -64,7 +64,14 @@ def measure_scenario(name: str, seed: int, options: argparse.Namespace) -> str:
         row[solutions[frame].excluded], item = False, maps[frame]
         method = "covariance" if item.is_covariance else "somp"
         sample.append(
-            ListedFrame(frame, item.channels, method, item.residual_level_db, item.scores)
+            ListedFrame(
+                frame,
+                item.channels,
+                method,
+                item.residual_level_db,
+                item.scores,
+                solutions[frame].iteration_count,
+            )
         )
     matcher = MapMatcher(
         Signals(radios.matrices, radios.generate_measurements),

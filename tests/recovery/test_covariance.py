@@ -113,7 +113,7 @@ def test_matcher_refuses_an_idle_channel_and_a_missing_one(matrices, stream, has
         for index in (WARM_FRAME_COUNT - 1, 15)
         for item in [solutions[index].occupancy]
     ]
-    _, channels, _, _, scores = maps[0]
+    channels, scores = maps[0].channels, maps[0].scores
     maps.append(maps[0]._replace(channels=(0, *channels), scores=(9.0, *scores)))
     maps.append(maps[0]._replace(channels=channels[1:], scores=scores[1:]))
     mask = np.ones((len(maps), RECEIVER_COUNT), np.bool_)
@@ -136,6 +136,9 @@ def test_matcher_refuses_a_map_whose_sums_do_not_fit_its_contributors(matrices, 
     ]
     mask = np.ones((len(maps), RECEIVER_COUNT), np.bool_)
     assert matcher.flag_matches(maps, mask, checks_repetition=True) == [True] + 4 * [False]
+    handovers = [item._replace(iteration_count=3) for item in maps]  # Their scores can be higher.
+    flags = matcher.flag_matches(handovers, mask, checks_repetition=True)
+    assert flags == [True, False, False, False, True]
 
 
 def test_matcher_refuses_a_covariance_map_of_a_sparse_band(matrices, stream):

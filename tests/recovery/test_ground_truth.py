@@ -143,3 +143,21 @@ def test_strong_hopper_does_not_end_the_covariance_method():
         frame += matrices[:, :, hops[index]] * generator.normal(0, 3000 * (index >= 50), (48, 1))
     solutions = Fleet(matrices).solve_stream(np.float32(frames))
     assert all(item.occupancy.is_covariance for item in solutions[45:])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/fusion/unrecognized-correlations.md"
+)
+def test_correlated_columns_in_any_order_list_no_idle_channel():
+    """The channel between two carriers in phase wins, and no rule names its partners."""
+    world, generator = World(1, 48, "filtered", channel_count=1024), np.random.default_rng(0)
+    matrices = create_matrices(world)
+    frame = matrices[:, :, [100, 102]].sum(axis=2) * generator.normal(0, 30, (48, 1))
+    frame += generator.standard_normal(frame.shape)
+    order = generator.permutation(1024)
+    ordered, shuffled = (
+        Fleet(item).solve(np.float32(frame)).occupancy for item in (matrices, matrices[:, :, order])
+    )
+    if ordered.channels != (100, 102):
+        raise RuntimeError(f"with partner rules, the map lists {ordered.channels}")
+    assert set(order[list(shuffled.channels)]) <= {100, 102}

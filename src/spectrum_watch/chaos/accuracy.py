@@ -89,7 +89,12 @@ class AccuracyChecker:
 def _convert_maps(maps: Sequence[SavedMap]) -> list[ListedFrame]:
     return [
         ListedFrame(
-            item.frame, item.channels or (), item.method, item.residual_level_db, item.scores or ()
+            item.frame,
+            item.channels or (),
+            item.method,
+            item.residual_level_db,
+            item.scores or (),
+            item.iterations,
         )
         for item in maps
     ]

@@ -42,6 +42,7 @@ class SavedMap(msgspec.Struct, array_like=True, gc=False):
     unproven_contributors: tuple[tuple[int, int], ...] = ()
     method: str | None = None
     residual_level_db: float | None = None
+    iterations: int = 0
 
     def list_contributors(self) -> list[int]:
         return expand_ranges(self.contributors)

@@ -156,6 +156,10 @@ def assess_state(shape: Shape, iterations: Sequence[Iteration], row: int) -> Cro
         return query
     audit_evidence = audit.decode_evidence(shape)
     terms = audit_evidence.table.terms[1, len(audit.query.ordered_candidates) :]
+    if evidence.has_sub_bands:  # Unlike the search's, those terms vary between the sub-bands.
+        record = audit_evidence.scans[SCAN_TYPE.itemsize : 2 * SCAN_TYPE.itemsize]
+        votes = audit.total.votes.reshape(-1, shape.channel_count)[1]
+        deviations = describe_others(audit_evidence.table, 1, record, votes)[1]
     if not audit_evidence.has_common_structure:
         # A studentized term of a sparse column shows little of an emitter.
         return assess_scan(audit, 1, terms, max_variance)

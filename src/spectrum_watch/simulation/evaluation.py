@@ -124,6 +124,7 @@ def compare_with_reference(
                     item.method,
                     item.residual_level_db,
                     item.scores or (),
+                    item.iterations,
                 )
                 for index, item in batch
             ]

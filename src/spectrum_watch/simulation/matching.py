@@ -46,6 +46,12 @@ class ListedFrame(NamedTuple):
     method: str | None
     residual_level_db: float | None
     scores: Sequence[float]
+    iteration_count: int = 0
+
+    @property
+    def is_handover(self) -> bool:
+        """Whether SOMP had the frame first. Otherwise a covariance map takes one or two queries."""
+        return self.iteration_count > 2
 
 
 class MapMatcher:
@@ -116,7 +122,9 @@ class MapMatcher:
             # A weaker channel's score can be that of a block's second sum.
             is_strong = scores[listed] >= REQUIRED_SCORE_FACTOR * threshold
             totals = np.sum(item.scores, where=is_strong), scores[listed].sum(where=is_strong)
-            if max(totals) > MAX_SCORE_RATIO * min(totals):
+            # A handover's many steps raise its scores, and its level does not count on them.
+            is_high = totals[0] > MAX_SCORE_RATIO * totals[1] and not item.is_handover
+            if is_high or totals[1] > MAX_SCORE_RATIO * totals[0]:
                 return False
         # A map from young models states a higher level, and so a higher detection limit.
         required_score = REQUIRED_SCORE_FACTOR * threshold * 10 ** (max(deficit_db, 0) / 10)

@@ -113,8 +113,8 @@ def write_member_terms(
         scale = 0.0 if is_spanned else fit.coefficients[index] / fit.variances[index]
         for other in range(depth):
             weights[other] = 0.0
-            for row in range(depth):
-                weights[other] -= scale * fit.inverse[row, index] * fit.inverse[row, other]
+        for row in range(index, depth):
+            add_scaled_row(weights, -scale * fit.inverse[row, index], fit.inverse[row, : row + 1])
         subtract_members(fit, weights, structure.scratch[ZERO_ROW], change)
         if confirms:
             cosine = confirm_member(structure, columns, fitted[index], fitted, residual, floor)
