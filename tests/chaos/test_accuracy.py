@@ -4,11 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.fusion import Fleet
+from benchmarks.worlds import World, create_frames, create_matrix
 from spectrum_watch.chaos.accuracy import MAX_TERM_ERROR, AccuracyChecker, compute_terms
 from spectrum_watch.chaos.history import History, Roster, SavedMap
 from spectrum_watch.recovery.reference import Reference
 from spectrum_watch.simulation.scenarios import Scenario
-from spectrum_watch.simulation.sources import ScenarioSource
+from spectrum_watch.simulation.sources import ScenarioSource, Signals
 
 RECEIVER_COUNT = 800
 SIGMA = np.sqrt(RECEIVER_COUNT * 2 * 63 / 66)
@@ -137,3 +139,13 @@ def test_roster_match_notices_a_channel_that_only_excluded_receivers_show(signal
     checker, maps = create_checker(signals), [correct_map, partial_map]
     assert checker.compute_match_rate(maps) == 1
     assert checker.compute_roster_match_rate(maps, range(RECEIVER_COUNT)) == 0.5
+
+
+def test_terms_of_orthogonal_rows_are_recomputed_with_their_correction():
+    world = World(0, 64, "cosine", wide_area_db=(20, 20), channel_count=512)
+    matrices = np.array([create_matrix(world, receiver) for receiver in range(64)])
+    frames, _ = create_frames(world, matrices, 1)
+    result = Fleet(matrices).solve(frames[0]).occupancy
+    item = SavedMap(0, "ok", list(result.channels), list(result.scores), ((0, 63),), {})
+    checker = AccuracyChecker(Signals(matrices, frames.__getitem__), lambda _: None)
+    assert result.channels and checker.compute_term_error(item) <= MAX_TERM_ERROR

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from spectrum_watch.chaos.history import History, SavedMap, allocate_shared
 from spectrum_watch.cluster.capacity import count_cores
 from spectrum_watch.cluster.processes import fork_child
+from spectrum_watch.recovery.kernels.structured import compute_term_gain
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
 from spectrum_watch.simulation.matching import COVARIANCE_METHODS, ListedFrame, MapMatcher
 from spectrum_watch.simulation.sources import Signals
@@ -68,7 +69,10 @@ class AccuracyChecker:
         ids = item.list_contributors()
         columns = self._signals.matrices[:, :, item.channels][ids]
         measurements = self._signals.get_measurements(item.frame)[ids]
-        terms = compute_terms(columns, measurements)
+        reference = self._matcher.reference
+        fraction = (len(item.channels) - 1) / reference.shape.channel_count
+        gains = [compute_term_gain(reference.structures[i].orthogonality, fraction) for i in ids]
+        terms = compute_terms(columns, measurements) * np.array(gains)[:, None]
         return _compare_scores(np.array(item.scores), terms, columns.shape[1])
 
     def find_largest_term_error(self, history: History, frames: range) -> float:

@@ -246,7 +246,7 @@ class _Residuals:
             _fit_channels(self._columns, self._residuals, bases, frames, supports[:, -1].copy())
         fraction = supports.shape[1] / self._columns.shape[1]
         gains = [
-            0.0 if len(item.profiles) else compute_term_gain.py_func(item.orthogonality, fraction)
+            0.0 if len(item.profiles) else compute_term_gain(item.orthogonality, fraction)
             for item in self._structures
         ]
         scores: Floats = _sum_terms(
@@ -354,7 +354,7 @@ def _correlate_members(
         return np.asarray(
             _correlate_structured_members(structure, columns, channels, residual, changes, floor)
         )
-    gain = compute_term_gain.py_func(structure.orthogonality, (len(channels) - 1) / len(columns))
+    gain = compute_term_gain(structure.orthogonality, (len(channels) - 1) / len(columns))
     omitted = residual + changes
     energies = np.vecdot(omitted, omitted)
     energies[energies <= floor] = np.inf

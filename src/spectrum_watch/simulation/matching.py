@@ -60,7 +60,7 @@ class MapMatcher:
     ) -> None:
         self._signals = signals
         self._get_active_channels = get_active_channels
-        self._reference = Reference(signals.matrices)
+        self.reference = Reference(signals.matrices)
 
     def flag_matches(
         self, maps: Sequence[ListedFrame], mask: NDArray[np.bool_], *, checks_repetition: bool
@@ -80,9 +80,9 @@ class MapMatcher:
                     preceding = get_measurements(item.source_index - 1)
                     row &= (frame.view(np.uint32) != preceding.view(np.uint32)).any(axis=1)
         rows = [row for row, item in enumerate(maps) if item.method not in COVARIANCE_METHODS]
-        for row, result in zip(rows, self._reference.run(frames[rows], mask[rows]), strict=True):
+        for row, result in zip(rows, self.reference.run(frames[rows], mask[rows]), strict=True):
             flags[row] = tuple(maps[row].channels) == result.channels
-        window_size = MEMORY_PER_PROJECTION * self._reference.shape.projection_count
+        window_size = MEMORY_PER_PROJECTION * self.reference.shape.projection_count
         others = sorted(set(range(len(maps))).difference(rows), key=lambda row: maps[row][0])
         for _, items in groupby(others, lambda row: 2 * maps[row].source_index // window_size):
             group = list(items)
@@ -91,10 +91,10 @@ class MapMatcher:
                 [get_measurements(i) for i in range(max(end - window_size, 0), end)]
             )
             listed = np.array([key for row in group for key in maps[row].channels], np.int64)
-            profile = np.union1d(choose_profile(self._reference, training), listed)
+            profile = np.union1d(choose_profile(self.reference, training), listed)
             for start in range(0, len(group), _MAX_GROUP_SIZE):
                 rows = group[start : start + _MAX_GROUP_SIZE]
-                scores = score_frames(self._reference, training, frames[rows], mask[rows], profile)
+                scores = score_frames(self.reference, training, frames[rows], mask[rows], profile)
                 for position, row in enumerate(rows):
                     flags[row] = self._is_covariance_match(maps[row], scores, position)
         return flags
@@ -103,12 +103,12 @@ class MapMatcher:
         """Return whether a covariance map lists an idle channel, or its band is not dense."""
         if (truth := self._get_active_channels(item.source_index)) is None:
             return False
-        is_dense = len(truth) >= MIN_DENSE_SHARE * self._reference.shape.max_support_size
+        is_dense = len(truth) >= MIN_DENSE_SHARE * self.reference.shape.max_support_size
         return not (is_dense and set(item.channels) <= set(truth))
 
     def _is_covariance_match(self, item: ListedFrame, result: CovarianceScores, row: int) -> bool:
         assert item.residual_level_db is not None
-        shape, scores, listed = self._reference.shape, result.scores[row], list(item.channels)
+        shape, scores, listed = self.reference.shape, result.scores[row], list(item.channels)
         if self._get_active_channels(item.source_index) is None:
             best_scores = np.maximum(scores, result.block_scores[row])
             is_supported = bool((best_scores[listed] >= MIN_SUPPORT_SIGMA).all())

@@ -67,7 +67,7 @@ class Structure(NamedTuple):
     scratch: Floats
 
 
-@compile_inline
+@register_jitable
 def compute_term_gain(orthogonality: float, fitted_fraction: float) -> float:
     """Return the inverse of an idle term's mean, with `fitted_fraction` of the columns fitted."""
     free_fraction = max(1 - fitted_fraction, 1e-9)
