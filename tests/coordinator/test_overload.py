@@ -17,6 +17,7 @@ from tests.coordinator.test_lasting_defects import (
     restart_coordinator,
 )
 from tests.coordinator.test_scheduler import check_maps
+from tests.peers import COORDINATOR
 
 ROSTER = ((0, RECEIVER_COUNT - 1),)
 
@@ -121,6 +122,18 @@ def truncate_payloads(aggregator, receiver_id):
         return replace(answer, payloads=payloads) if number == receiver_id else answer
 
     aggregator._create_answer = create_malformed_answer
+
+
+def test_every_aggregator_disconnects_in_the_step_of_a_poll():
+    cluster = create_cluster()
+    cluster.world.processes[COORDINATOR].pause(0.1)
+    aggregators = [cluster.world.processes[NodeId(Role.AGGREGATOR, key)] for key in range(2)]
+    for process in aggregators:
+        process.stop()
+    cluster.run_for(0.2)
+    for process in aggregators:
+        process.start()
+    check_maps(cluster.run_for(1), ROSTER)
 
 
 def test_outage_of_the_whole_fleet_without_closed_links_closes_on_time():

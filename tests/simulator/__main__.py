@@ -56,9 +56,12 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulator", description=__doc__)
     parser.add_argument(
         "mode",
-        choices=("log", "truncation", "full", "outage", "defect", "solver", "overload", "dense"),
+        choices=(
+            *("log", "truncation", "full", "outage", "defect"),
+            *("solver", "overload", "bottleneck", "dense"),
+        ),
         help="the map log alone, also truncated, or every role with random faults, an outage, "
-        "a lasting defect, faults of solvers, too little CPU or a dense band",
+        "a lasting defect, faults of solvers, too little CPU, one bottleneck or a dense band",
     )
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=200)

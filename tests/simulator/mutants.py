@@ -10,15 +10,21 @@ import msgspec
 
 from spectrum_watch.coordinator import job
 from spectrum_watch.coordinator.backfill import Backfill
+from spectrum_watch.coordinator.delays import FleetDelays
+from spectrum_watch.coordinator.outage_policy import OutageTimer
 from spectrum_watch.coordinator.solver_pool import SolverPool
+from spectrum_watch.coordinator.window import MAX_WINDOW_SIZE, Window
 from spectrum_watch.holder.machine import Holder
+from spectrum_watch.protocol.deadlines import EXTENDED
 from spectrum_watch.protocol.fusion import Health
 from spectrum_watch.protocol.ingest import Acknowledgement, Measurement
 from spectrum_watch.protocol.replication import NO_EPOCH, Synchronize
 from spectrum_watch.receiver.machine import Receiver
 from spectrum_watch.replication.proposer import Proposer
+from spectrum_watch.solver.attempt import Attempt
 from spectrum_watch.solver.exchange import Exchange
 from spectrum_watch.solver.machine import Solver
+from spectrum_watch.solver.round_timer import RoundTimer
 
 
 def load_without_recovering(holder, original):
@@ -126,6 +132,32 @@ def leak_measurement(receiver, original, peer, message, now):
             receiver.send(aggregator, Health(message.values[:16], None, {}))
 
 
+def confirm_every_time(timer, original, current_round, confirmed_time, now):
+    return original(timer, current_round, now, now)
+
+
+def ignore_pending_tasks(timer, original, current_job, *arguments):
+    current_job.is_timed_out = True
+    return original(timer, current_job, *arguments)
+
+
+def open_whole_window(window, original, max_size):
+    window._size = MAX_WINDOW_SIZE
+
+
+def allow_any_exclusion(attempt, original, *_):
+    return True
+
+
+def await_slow_receivers(delays, original, *arguments):
+    with patch.dict(delays.suspects, {EXTENDED: 0}):
+        return original(delays, *arguments)
+
+
+def confirm_holders_clock(timer, original, current_job, now):
+    original(timer, current_job, now if current_job.ended_at is None else current_job.ended_at)
+
+
 LOG_MUTANTS = {
     "plain-paxos": (Holder, "_load", load_without_recovering),
     "first-round-counts": (Proposer, "_get_counted_replies", count_first_replies),
@@ -153,11 +185,20 @@ SOLVER_MUTANTS = {
     "no-second-attempt": (SolverPool, "take_orphans", omit_orphans),
 }
 """No message is duplicated in this mode, so only a receiver that moves can count twice."""
+BOTTLENECK_MUTANTS = {
+    "unconfirmed-rounds": (RoundTimer, "check_expiry", confirm_every_time),
+    "expiry-by-time": (OutageTimer, "is_expired", ignore_pending_tasks),
+    "unbounded-window": (Window, "limit_size", open_whole_window),
+    "unbounded-deadlines": (Attempt, "_can_exclude", allow_any_exclusion),
+    "awaited-minority": (FleetDelays, "update_pace", await_slow_receivers),
+    "holders-confirm-clock": (OutageTimer, "confirm_clock", confirm_holders_clock),
+}
 MUTANTS_BY_MODE = {
     "log": LOG_MUTANTS,
     "full": FULL_MUTANTS,
     "outage": OUTAGE_MUTANTS,
     "solver": SOLVER_MUTANTS,
+    "bottleneck": BOTTLENECK_MUTANTS,
 }
 MUTANTS = {name: item for mutants in MUTANTS_BY_MODE.values() for name, item in mutants.items()}
 

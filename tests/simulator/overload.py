@@ -4,9 +4,9 @@ import numpy as np
 
 from spectrum_watch.configuration import Role
 from spectrum_watch.protocol.bitmaps import decode_bitmap
-from spectrum_watch.protocol.records import Status
 from spectrum_watch.protocol.solving import SolverPoll
 from tests.simulator.checkers.liveness import check_latency
+from tests.simulator.checkers.participation import ParticipationChecker
 from tests.simulator.host import Host
 from tests.simulator.world import ViolationError
 
@@ -25,18 +25,14 @@ def run_overload(cluster, saved_maps, accuracy, share):
         process.host = None if process.node.role is Role.RADIO else host
     latencies_s, views = [], []
 
-    def check_record(record):
-        if record.status is Status.INSUFFICIENT:
-            raise ViolationError(f"overload: frame {record.frame} is insufficient")
-        latencies_s.append(accuracy.latency_s)
-
     def run_for(duration_s):
         """Return the latencies of the maps that are saved meanwhile."""
         latencies_s.clear()
         world.run_for(duration_s)
         return list(latencies_s)
 
-    saved_maps.record_observers.append(check_record)
+    participation = ParticipationChecker(cluster, saved_maps, accuracy)
+    saved_maps.record_observers.append(lambda _: latencies_s.append(accuracy.latency_s))
     baseline_s = np.median(run_for(BASELINE_S))
     host.slowdown = CORE_COUNT * BASELINE_S / host.used_s / share
     world.log_event(f"FAULT the cores have {share:.0%} of the CPU time that is needed")
@@ -47,6 +43,7 @@ def run_overload(cluster, saved_maps, accuracy, share):
     check_latency(cluster, saved_maps, accuracy)
     run_for(SETTLING_TIME_S)
     added_s = np.median(run_for(BASELINE_S)) - baseline_s
+    participation.check_totals()
     views = [view for view in views if view]
     problems = {
         "the leader changed": len({view.epoch for view in views}) > 1,

@@ -10,6 +10,7 @@ from spectrum_watch.coordinator import backfill
 from spectrum_watch.holder import block_copier
 from spectrum_watch.holder import machine as holder
 from spectrum_watch.replication import proposer
+from tests.simulator.bottlenecks import BOTTLENECK_SCRIPTS
 from tests.simulator.checkers import liveness
 from tests.simulator.checkers.accuracy import AccuracyChecker
 from tests.simulator.checkers.contributors import check_contributors
@@ -107,6 +108,10 @@ def run_seed(mode, seed, transcript=None):
         receiver_count = 24 if seed % 4 else 48
         settings = replace(settings, receiver_count=receiver_count)
         settings = replace(settings, frame_period_ms=10, insufficient_timeout_ms=500)
+    elif mode == "bottleneck":
+        run_script, constants = BOTTLENECK_SCRIPTS[seed % len(BOTTLENECK_SCRIPTS)], []
+        settings = replace(settings, frame_period_ms=10, insufficient_timeout_ms=500)
+        settings = replace(settings, workload="co-sited", aggregator_count=random.choice((3, 4)))
     with ExitStack() as stack:
         for constant in constants:
             stack.enter_context(patch.object(*constant))

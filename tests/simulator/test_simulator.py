@@ -3,6 +3,7 @@ import sys
 
 import pytest
 
+from tests.simulator.bottlenecks import BOTTLENECK_SCRIPTS
 from tests.simulator.defects import COMBINATIONS
 from tests.simulator.mutants import MUTANTS, MUTANTS_BY_MODE, apply_mutant
 from tests.simulator.outages import OUTAGES
@@ -32,6 +33,12 @@ CATCHING_SEEDS = {
     "unread-log": ("promise 7", [13, 41]),
     "stale-route": ("promise 2", range(4, 50, len(SOLVER_SCRIPTS))),
     "no-second-attempt": ("solvers|liveness", range(1, 10)),
+    "unconfirmed-rounds": ("participation", range(14, 100, len(BOTTLENECK_SCRIPTS))),
+    "expiry-by-time": ("participation", range(18, 100, len(BOTTLENECK_SCRIPTS))),
+    "unbounded-window": ("window", range(5, 100, len(BOTTLENECK_SCRIPTS))),
+    "unbounded-deadlines": ("participation", range(14, 100, len(BOTTLENECK_SCRIPTS))),
+    "awaited-minority": ("pace", range(17, 100, len(BOTTLENECK_SCRIPTS))),
+    "holders-confirm-clock": ("promise 3", range(15, 100, len(BOTTLENECK_SCRIPTS))),
 }
 
 
@@ -68,6 +75,12 @@ def test_faults_of_solvers_cost_time_only(seed):
 @pytest.mark.parametrize("seed", [1, 2])
 def test_overload_is_stable(seed):
     assert len(run_seed("overload", seed).saved) > 10
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 3])
+def test_bottleneck_with_a_tenth_of_its_capacity_costs_time_only(seed):
+    """The mutants' tests run the other scripts."""
+    assert len(run_seed("bottleneck", seed).saved) > 10
 
 
 @pytest.mark.parametrize("name", MUTANTS)

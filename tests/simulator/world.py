@@ -49,6 +49,8 @@ class World:
         self.duplicate_probabilities = {}
         self.stalled_until = {}
         """By (sender, recipient)."""
+        self.byte_counts, self.byte_rates, self._sent_times = {}, {}, {}
+        """By (sender, recipient's role), for the keys of `byte_counts`. Rates are per second."""
         self.event_count = 0
         self._events = []
 
@@ -80,6 +82,8 @@ class World:
     def transmit(self, end, message):
         """Queue `message` behind everything else that is in flight to `end`."""
         time = self.now + end.other.process.busy_s
+        if self.byte_counts and message is not DISCONNECT:
+            time = self._occupy_link((end.peer, end.process.node.role), message, time)
         if self.stalled_until:
             time = max(time, self.stalled_until.get((end.peer, end.process.node), 0))
         time += self.delay_s + self.jitter_s * self.random.random()
@@ -87,6 +91,14 @@ class World:
             time += self._draw_access_delay_s(link)
         end.arrival_time = time = max(time, end.arrival_time)
         self.schedule(time, end.process.deliver, end, message)
+
+    def _occupy_link(self, key, message, time):
+        """Return when `message` has left, behind the earlier ones of `key`."""
+        if key in self.byte_counts:
+            self.byte_counts[key] += (size := len(encode_message(message)))
+            time = max(time, self._sent_times.get(key, 0))
+            time = self._sent_times[key] = time + size / self.byte_rates.get(key, math.inf)
+        return time
 
     def _draw_access_delay_s(self, link):
         random = self.random

@@ -19,6 +19,7 @@ from spectrum_watch.protocol.bitmaps import decode_bitmap, iterate_bits
 from spectrum_watch.protocol.clock_median import ClockMedian
 from spectrum_watch.protocol.framing import Message
 from spectrum_watch.protocol.fusion import (
+    ACKNOWLEDGEMENT_BUDGET_FRACTION,
     DELAY_FIELDS,
     Answer,
     Assignment,
@@ -44,8 +45,6 @@ from spectrum_watch.recovery.statistics import Shape
 IDLE_REQUEST_PERIOD_S = 0.25
 """A link without tasks gets a request this often, which carries the progress and measures it."""
 CLOCK_SAMPLE_COUNT = 8
-ACKNOWLEDGEMENT_BUDGET_FRACTION = 0.25
-"""A solver gets `Sums` within this share of the latency budget after `Orders`, even empty ones."""
 _ROUNDING_TICKS = 0.01
 _MAX_DELAY_MS = 2**16 - 1
 

@@ -130,8 +130,8 @@ class OutageTimer:
             expected = available & ~replies.outcomes[Outcome.DELAYED]
         if not job.is_quorum(replies.holding | (expected & ~replies.lacking & ~replies.unproven)):
             return True
-        if self._clock_offset_s is not None:
-            age_s = now + self._clock_offset_s - self._band.get_start_time(job.frame + 1)
+        if self._clock_offset_s is not None and not job.is_range:  # A range must be asked again.
+            age_s = now + self._clock_offset_s - self._band.get_start_time(job.end_frame)
             waited_s = min(waited_s, age_s)
         return waited_s > timeout_s
 

@@ -235,8 +235,10 @@ class Routing:
     def _get_link_delays(self, count: int) -> LinkDelays:
         """Slow links are attributed to their aggregator, as far as its polls are slow too."""
         receivers, owners = self._receivers[:count], self._owners[:count]
-        table_s = np.zeros((2, max(owners.max(), *self._views) + 1))
-        usual_s = median_low(view.median_delay_s or 0.0 for view in self._list_busy_views())
+        table_s = np.zeros((2, max([owners.max(), *self._views]) + 1))
+        usual_s = median_low(
+            [view.median_delay_s or 0.0 for view in self._list_busy_views()] or [0.0]
+        )
         for key, view in self._views.items():
             excess_s = max((view.median_delay_s or 0.0) - usual_s, 0)
             steps_s = STEP_COUNT * self.silence.get_recent_delay_s(key)

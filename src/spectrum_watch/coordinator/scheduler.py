@@ -169,8 +169,9 @@ class Scheduler:
 
     def _adapt_windows(self, now: float) -> None:
         queueing_s, recovery_count = self._routing.answer_queueing_s, len(self._recovery_jobs)
-        self._window.record_tick(queueing_s, len(self._jobs) + recovery_count)
-        self._window.limit_size(self._limit.advance_tick(queueing_s))
+        total_s = max(queueing_s, self._pool.queueing_s)
+        self._window.record_tick(total_s, len(self._jobs) + recovery_count)
+        self._window.limit_size(self._limit.advance_tick(total_s))
         ended_at = self._jobs[0].ended_at if self._jobs else now
         is_delayed = ended_at is None or now - ended_at > DELAYED_BUDGET_FRACTION * self._budget_s
         may_shrink = is_delayed and not self._follows_insufficient

@@ -10,12 +10,14 @@ import math
 from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.coordinator.job import Job
 from spectrum_watch.coordinator.silence import SilenceDetector
 from spectrum_watch.protocol.deadlines import OLD_AGE_BUDGETS
 from spectrum_watch.protocol.framing import Message
+from spectrum_watch.protocol.fusion import ACKNOWLEDGEMENT_BUDGET_FRACTION
 from spectrum_watch.protocol.solving import Cancel, SolverState
 
 CLOCK_DRIFT_S = 1e-5
@@ -36,6 +38,7 @@ class _SolverView:
     """Its monotonic clock minus this coordinator's."""
     counters: dict[str, int] = field(default_factory=dict)
     solved_frames: Collection[int] = ()
+    echo_delay_s: float = 0.0
 
 
 class SolverPool:
@@ -57,6 +60,14 @@ class SolverPool:
     def connected(self) -> Collection[int]:
         return self._solvers.keys()
 
+    @property
+    def queueing_s(self) -> float:
+        """For how long the typical busy solver's orders and sums queue on their way."""
+        delays_s = [
+            x.echo_delay_s for key, x in self._solvers.items() if key in self.usable and x.load
+        ]
+        return median_low(delays_s or [0.0]) - ACKNOWLEDGEMENT_BUDGET_FRACTION * self._budget_s
+
     def list_counters(self) -> dict[NodeId, dict[str, int]]:
         return {NodeId(Role.SOLVER, key): item.counters for key, item in self._solvers.items()}
 
@@ -75,7 +86,7 @@ class SolverPool:
         view = self._solvers[solver]
         self.silence.record_answer(solver, now)
         view.silences_s, view.counters, self._inputs = state.silences_s, state.counters, None
-        view.solved_frames = state.solved_frames
+        view.solved_frames, view.echo_delay_s = state.solved_frames, state.echo_delay_s
         view.clock_offset_s = max(view.clock_offset_s - CLOCK_DRIFT_S, state.sent_at - now)
 
     def get_clock_offset_s(self, solver: int) -> float:
@@ -91,6 +102,7 @@ class SolverPool:
         if self._inputs == (aggregators, self.silence.responsive):
             return self._unreachable
         self._inputs = aggregators, self.silence.responsive
+        timeout_s = max(timeout_s, 2 * self.queueing_s)  # Repeated work would queue as long.
         missing = {
             key: frozenset(x for x in aggregators if view.silences_s.get(x, math.inf) > timeout_s)
             for key, view in self._solvers.items()

@@ -20,6 +20,8 @@ MAX_OPEN_RANGE_COUNT = 256
 """In one message."""
 EARLY_REPORT_FRACTION = 0.85
 """Of the awaited receivers, whose answers are enough to plan the next query."""
+ACKNOWLEDGEMENT_BUDGET_FRACTION = 0.25
+"""A solver gets `Sums` within this share of the latency budget after `Orders`, even empty ones."""
 
 NUMBER_LIMIT = 2**62
 Number = Annotated[int, Meta(ge=0, lt=NUMBER_LIMIT)]

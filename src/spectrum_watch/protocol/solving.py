@@ -83,6 +83,8 @@ class SolverState(Message, frozen=True, tag=83):
     counters: Counters
     solved_frames: list[Frame]
     """The unsaved frames whose results it could give a new leader at once."""
+    echo_delay_s: Duration = 0.0
+    """How long the slowest aggregator's latest echo of `Orders.sent_at` took to be read."""
 
 
 class Planned(Message, frozen=True, tag=84):

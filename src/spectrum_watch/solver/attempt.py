@@ -220,9 +220,7 @@ class Attempt:
         fraction = PLANNING_FRACTION if len(self.exchanges) == 1 else LATER_PLANNING_FRACTION
         # A later query is planned for all receivers, so it may fail only because some are missing.
         may_plan = 1 - missing_fraction >= fraction or (is_overdue and len(self.exchanges) == 1)
-        silent = awaited & ~exchange.replies.outcomes[Outcome.IMMINENT]
-        excluded_fraction = silent.bit_count() / (count + missing_count)
-        may_finish = is_timed_out or self._can_exclude(exchange, silent, excluded_fraction)
+        may_finish = is_timed_out or self._can_exclude(exchange, awaited)
         if (is_due or now >= cutoff_time) and (may_finish or not self._result):
             self._evaluate_answers(
                 exchange, awaited, now, is_early=not is_due, may_plan=is_due or may_plan
@@ -231,7 +229,6 @@ class Attempt:
                 self._enter_stage(Stage.VERIFICATION, now)
                 self._finish_frame(exchange, self._result, missing_fraction, is_timed_out, now)
                 if self.is_solved:
-                    self._context.deadline_budget.record_map(excluded_fraction * (not is_timed_out))
                     return math.inf
         elif self.is_hurried and not exchange.evaluated_count and may_plan:
             self._evaluate_answers(exchange, awaited, now, is_early=True, may_plan=True)
@@ -246,17 +243,17 @@ class Attempt:
             times.append(self._repeat_time)
         return min((time for time in times if time > now), default=math.inf)
 
-    def _can_exclude(self, exchange: Exchange, silent: int, fraction: float) -> bool:
-        """Return whether a deadline may exclude `silent`, which is `fraction` of the receivers.
+    def _can_exclude(self, exchange: Exchange, awaited: int) -> bool:
+        """Return whether a deadline may exclude `awaited`.
 
         It may not if their peers were slow too, or if their answers may be at a server.
         """
         assert exchange.quorum_at is not None
-        context = self._context
+        context, silent = self._context, awaited & ~exchange.replies.outcomes[Outcome.IMMINENT]
         return not silent or (
             exchange.quorum_at - exchange.asked_at <= context.budget_s
             and not silent & ~exchange.covered
-            and context.deadline_budget.can_afford(fraction)
+            and context.deadline_budget.can_afford(silent.bit_count() / exchange.asked.bit_count())
         )
 
     def _get_cutoff_time(self, exchange: Exchange, missing_fraction: float) -> float:
@@ -371,19 +368,25 @@ class Attempt:
         if self._wait:
             context.cutoff.record_frame(short_deadline - self._ended_at)
         context.mismatch_budget.record_map(probability)
+        context.deadline_budget.record_map(missing.bit_count() / exchange.asked.bit_count())
         context.participation_budget.record_map(missing_fraction)
         self.is_solved = True
-        self.is_done = self._is_old or not self._get_awaited_receivers(exchange)
+        self.is_done = self._is_old or not self._may_improve(exchange)
         self._report_result(result)
 
     def _improve_result(self, exchange: Exchange) -> None:
         """Maps leave in order, so a frame behind an unfinished one need not exclude anyone."""
         if not self._get_awaited_receivers(exchange):
-            self.is_done = True
+            self.is_done = not self._may_improve(exchange)
             if exchange.replies.contributors.bit_count() > exchange.evaluated_count and (
                 result := self._search.verify_frame(self._start_evaluation(exchange))
             ):
                 self._report_result(result)
+
+    def _may_improve(self, exchange: Exchange) -> bool:
+        """Waiting costs nothing by then, so it includes the suspects that have kept pace."""
+        paced = exchange.replies.silent & self._context.paced[0] & self._context.connected
+        return bool(paced or self._get_awaited_receivers(exchange))
 
     def _ask_first_query(self, now: float) -> None:
         asked, query = self._get_available_receivers(), None

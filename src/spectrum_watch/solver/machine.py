@@ -35,10 +35,17 @@ class _AggregatorLink:
     sent_at: float = -math.inf
     confirmed_time: float = -math.inf
     """The `Orders.sent_at` that it was last sent, and that it last echoed."""
+    echo_delay_s: float = 0.0
     withdrawn: int = 0
     orders: list[Order] = field(default_factory=list)
     closed: list[int] = field(default_factory=list)
     """These three are the unsent parts of `Orders`."""
+
+    def record_echo(self, sent_at: float | None, now: float) -> None:
+        """Without `sent_at`, any `Sums` count as an echo of the latest `Orders`."""
+        self.unanswered_since, time = math.inf, self.sent_at if sent_at is None else sent_at
+        if self.confirmed_time < time <= now:
+            self.confirmed_time, self.echo_delay_s = time, now - time
 
 
 class Solver(StateMachine):
@@ -86,6 +93,7 @@ class Solver(StateMachine):
 
     def handle_message(self, peer: NodeId, message: Message, now: float) -> None:
         if type(message) is Sums:
+            self._links[peer.number].record_echo(message.orders_sent_at, now)
             self._add_sums(peer.number, message)
         elif type(message) is SolverPoll:
             if message.view:
@@ -105,7 +113,9 @@ class Solver(StateMachine):
     def advance(self, now: float) -> float:
         while self._pollers:  # Sums that arrived with a poll have ended their silences by now.
             silences_s = {key: max(now - x.unanswered_since, 0) for key, x in self._links.items()}
-            state = SolverState(now, silences_s, dict(self.counters), sorted(self._results.frames))
+            echo_delays_s = [x.echo_delay_s for x in self._links.values() if x.is_in_view]
+            counters, frames = dict(self.counters), sorted(self._results.frames)
+            state = SolverState(now, silences_s, counters, frames, max(echo_delays_s, default=0))
             self.send(self._pollers.popitem()[0], state)
         if (context := self._context) is None:
             return math.inf
@@ -197,9 +207,7 @@ class Solver(StateMachine):
             exchange.routes.pop(aggregator, None)
 
     def _add_sums(self, aggregator: int, message: Sums) -> None:
-        link, sent_at = self._links[aggregator], message.orders_sent_at
-        link.unanswered_since = math.inf
-        link.confirmed_time = link.sent_at if sent_at is None else sent_at
+        link = self._links[aggregator]
         if message.generation != link.generation:
             return
         for task_id, bitmap, data in message.sums:
