@@ -27,9 +27,12 @@ settings, and states with each change up to which frame it has.
 |---|---|
 | Refuse until the first link opens | Leaves the paused gateway, which granted a revoked token in 3 of 3 tries, and the cut-off one. The first peer can be as outdated as the gateway |
 | Refuse until the index is current | A rebuild takes hours |
+| Trust any one serving holder | A gateway and a holder share a machine by default, and are cut off together |
 | **Refuse without a holder's answer from the last second** | Chosen. The gateway already asks four times a second |
 
 Status, fleet and metrics are exempt once the gateway has reached most holders, since they are how an outage is diagnosed.
+
+The fault suite read each holder alone through a restarted gateway, which now refuses that. It uses a gateway's follower directly instead, with the other holders still frozen.
 
 ## Cost
 

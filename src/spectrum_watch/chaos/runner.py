@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -11,6 +11,7 @@ from random import Random
 import msgspec
 import numpy as np
 
+from spectrum_watch.api import OccupancyMap
 from spectrum_watch.chaos.checker import ACKNOWLEDGEMENT_SLACK_S
 from spectrum_watch.chaos.history import (
     DELIVERY,
@@ -20,6 +21,7 @@ from spectrum_watch.chaos.history import (
     SavedMap,
     allocate_shared,
 )
+from spectrum_watch.chaos.holder_reads import iterate_holder_maps
 from spectrum_watch.chaos.injection import Injector
 from spectrum_watch.chaos.recording import (
     RecordingRadio,
@@ -126,7 +128,9 @@ def run_schedules(
                 end_frame = max(end_frame, _read_recovered_maps(cluster, url, history, name))
             except GatewayUnavailableError as error:
                 failures.append(f"{name}: {error}")
-            failures += _read_log(cluster, url, history, name, end_frame, is_first=number == 0)
+            with connect_subscriber(cluster, READ_TIMEOUT_S, [url]) as reader:
+                maps = reader.iterate_maps(frames.start, end_frame)
+                failures += _read_log(maps, history, name, end_frame, is_first=number == 0)
         if not external_radios:
             history.outages = injector.list_outages()
             failures += _read_each_holder(testbed, history, end_frame)
@@ -168,23 +172,27 @@ def _inject_faults(testbed: Testbed, names: Sequence[str]) -> list[str]:
 
 
 def _read_each_holder(testbed: Testbed, history: History, end_frame: int) -> list[str]:
-    """Read the whole log from one holder at a time, through a gateway without a cache.
+    """Read the whole log from one holder at a time, while the others are frozen.
 
-    With one holder, a gateway refuses to list recovered maps. The maps' hashes cover their bytes.
+    The maps' hashes cover the bytes of the recovered maps too.
     """
     holders, injector = testbed.list_nodes(Role.HOLDER), testbed.injector
-    gateway, url = testbed.list_nodes(Role.GATEWAY)[0], testbed.cluster.get_api_urls()[0]
+    gateway, frames = testbed.list_nodes(Role.GATEWAY)[0], range(history.frames.start, end_frame)
     failures = []
-    for holder in holders:
-        with injector.freeze([node for node in holders if node != holder]):
-            injector.kill(gateway)
-            name = f"re-read from {holder}"
-            failures += _read_log(testbed.cluster, url, history, name, end_frame)
+    with injector.keep_down([gateway]):
+        for holder in holders:
+            with injector.freeze([node for node in holders if node != holder]):
+                maps = iterate_holder_maps(testbed.cluster, gateway, holder, frames, READ_TIMEOUT_S)
+                failures += _read_log(maps, history, f"re-read from {holder}", end_frame)
     return failures
 
 
 def _read_log(
-    cluster: Cluster, url: str, history: History, name: str, end_frame: int, is_first: bool = False
+    maps: Iterable[OccupancyMap],
+    history: History,
+    name: str,
+    end_frame: int,
+    is_first: bool = False,
 ) -> list[str]:
     """Add one read of the log, and return a failure unless it reaches `end_frame`.
 
@@ -192,15 +200,14 @@ def _read_log(
     """
     logger.info("%s", name)
     rows, next_frame = [], history.frames.start
-    with connect_subscriber(cluster, READ_TIMEOUT_S, [url]) as client:
-        try:
-            for item in client.iterate_maps(history.frames.start, end_frame):
-                rows.append(describe_delivery(item))
-                next_frame = item.frame + 1
-                if is_first:
-                    history.add_map(_convert_map(item))
-        except GatewayUnavailableError as error:
-            logger.error("%s: %s", name, error)
+    try:
+        for item in maps:
+            rows.append(describe_delivery(item))
+            next_frame = item.frame + 1
+            if is_first:
+                history.add_map(_convert_map(item))
+    except GatewayUnavailableError as error:
+        logger.error("%s: %s", name, error)
     history.deliveries[name] = np.array(rows, DELIVERY)
     return [f"{name} stopped before frame {next_frame}"] if next_frame < end_frame else []
 

@@ -210,7 +210,7 @@ class Testbed:
         """Return the problems that neither the workload nor the roster explains."""
         # `receivers` has each one's problem, so the status lines that summarize them are redundant.
         summary_suffixes = tuple({f": {item.problem}" for item in receivers if item.problem})
-        ignored = ["more receivers report a problem", ": not connected"]
+        ignored = ["more receivers report a problem", ": not connected", ": its radio is silent"]
         if not self.roster.enabled.issubset(self.radios.receiver_ids):
             ignored += ["receivers contribute,", "under half of region"]
         elif len(self.roster.enabled) < len(self.list_nodes(Role.RECEIVER)):
