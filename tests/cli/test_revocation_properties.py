@@ -7,6 +7,7 @@ import shutil
 import time
 from contextlib import suppress
 from functools import partial
+from itertools import permutations
 from random import Random
 from types import SimpleNamespace
 
@@ -24,14 +25,16 @@ from spectrum_watch.errors import InputError
 from spectrum_watch.gateway.credentials import TokenRegistry
 from spectrum_watch.protocol import setting_set
 from spectrum_watch.protocol.servers import ServerLists
-from spectrum_watch.protocol.setting_set import SettingExchange
+from spectrum_watch.protocol.setting_set import SettingExchange, SettingSet
 from spectrum_watch.protocol.settings import (
     FILE_NAME,
     MAX_VALUE_BYTES,
     SERVERS,
     TOKENS,
+    TRUST,
     SignedSetting,
     TokenEntry,
+    Trust,
 )
 from spectrum_watch.tokens import hash_token
 from spectrum_watch.transport.settings import SettingStore
@@ -294,3 +297,20 @@ def test_revocation_during_a_retirement_outlasts_the_old_authority(
     model.restart_node(GATEWAY)
     assert len(model.stores[GATEWAY].trust.authorities) == 1
     assert not model.is_accepted(GATEWAY, token)
+
+
+def test_revocation_that_exceeds_one_version_is_split(model):
+    tokens_text = [f"token-0123456789abcdef-{number}" for number in range(1500)]
+    for cluster in model.original, model.machines[GATEWAY]:
+        cluster.get_token_path("read").write_text(" # shared\n".join([*tokens_text, ""]))
+    tokens.revoke_token("shared", model.original.directory)
+    table = model.stores[GATEWAY].get_value(TOKENS, dict)
+    assert all(table[hash_token(token)].is_revoked for token in tokens_text)
+
+
+def test_replaced_successor_does_not_revive_a_retired_authority():
+    stages = (b"A", b"B"), (b"A", b"C"), (b"C",)
+    values = [msgspec.json.encode(Trust(authorities=stage)).decode() for stage in stages]
+    versions = [SignedSetting(TRUST, number, value, "") for number, value in enumerate(values, 1)]
+    for order in permutations(versions):
+        assert SettingSet(order).get_trust().authorities == (b"C",)

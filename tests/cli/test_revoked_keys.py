@@ -22,7 +22,8 @@ from spectrum_watch.protocol.servers import ServerLists
 from spectrum_watch.protocol.settings import FILE_NAME, SERVERS
 from spectrum_watch.signatures import Signer
 from tests.cli.test_revocation_properties import GATEWAY, ISOLATED_GATEWAY, ModelCluster
-from tests.gateway.mock_cluster import READ_TOKEN, MockCluster
+from tests.gateway.mock_cluster import READ_TOKEN, MockCluster, wait_until
+from tests.gateway.test_token_freshness import freeze_peers, send_request
 
 
 @pytest.fixture
@@ -153,6 +154,13 @@ def test_package_names_a_revoked_key(model, tmp_path, capsys):
     assert "warning: receiver 0 cannot connect" in capsys.readouterr().err
 
 
+def test_reissue_is_checked_while_the_holders_are_down(mock):
+    freeze_peers(mock, True)
+    wait_until(lambda: send_request(mock, "/readyz") == 503)
+    with pytest.raises(InputError, match="0 of 1 aggregators"):
+        commands.certify_nodes(mock.cluster.directory, ["aggregator-0"])
+
+
 def test_provision_takes_a_token(mock, tmp_path):
     cluster = copy_cluster(mock.cluster, tmp_path / "original")
     shutil.rmtree(cluster.directory / "tokens")
@@ -185,7 +193,9 @@ def test_reissued_gateway_certificate_names_the_host_in_force(model):
 def test_directory_issues_nothing_under_an_authority_that_another_has_replaced(model):
     other = model.copy_original("other")
     commands.add_authority(model.original.directory)
-    commands.add_authority(other.directory)
+    with pytest.raises(InputError, match="use the directory that ran it"):
+        commands.add_authority(other.directory)
+    commands.add_authority(other.directory, force=True)
     assert (
         authority.load_next_authority(other).encode_der() in model.stores[GATEWAY].trust.authorities
     )

@@ -13,9 +13,13 @@
 | `package` shipped a revoked key silently | | A warning | `test_package_names_a_revoked_key` |
 | An aggregator added with `--force` and no gateway never joined | It dials nobody, but the command said that its package spreads the change | The command says to run `publish` | |
 
-Another independent tester (a model) found two faults in the first fixes:
+Another independent tester (a model) found these faults in the first fixes:
 
 | Fault | Cause | Fix | Test |
 |---|---|---|---|
 | `token revoke` signed nothing while most holders were down | It required the settings in force, which such a gateway now withholds | It uses the directory's, as `revoke` does | `test_token_is_revoked_while_the_holders_are_down` |
 | A running `watch -C` refused a new authority for good, and ignored later revocations | It read the trust once | It reads it at each handshake | `test_running_command_accepts_an_authority_that_is_added_later`, `test_running_command_follows_its_directorys_later_settings` |
+| `certify NAME` stopped the maps without `--force` while most holders were down | It checked only if it had got the settings | It checks whenever it gets a status, and otherwise sends nothing without `--force` | `test_reissue_is_checked_while_the_holders_are_down` |
+| A second directory's `authority add` silently replaced the first | A missing key counted as lost | That needs `--force` | `test_directory_issues_nothing_under_an_authority_that_another_has_replaced` |
+| After such a replacement, `restore` revived the retired authority | A stage counted as ended only if its own successor had signed | The latest signer's stages win | `test_replaced_successor_does_not_revive_a_retired_authority` |
+| One name with 1,150 tokens could not be revoked | The changes alone exceeded a version | They are split over several | `test_revocation_that_exceeds_one_version_is_split` |

@@ -26,7 +26,7 @@ def check_availability(
     """Raise if maps could not flow without `nodes`, and without those that are revoked or down."""
     _check_clock(publisher)
     lost = add_dependent_nodes(cluster, nodes)
-    status = publisher.subscriber.get_status() if publisher.report else None
+    status = publisher.status
     # Only a serving gateway knows the roster, which omits the retired receivers.
     knows_roster = status is not None and status.serving
     roles = {node.role for node in lost}.difference(_SITE_ROLES if knows_roster else ())

@@ -55,22 +55,24 @@ def _replace_keys(cluster: Cluster, nodes: list[NodeId], token: str | None, forc
     certificates.check_holder_count(cluster)
     with open_publisher(cluster, token, nodes, requires_gateway=False) as publisher:
         cluster = publisher.cluster
-        if publisher.report and not force:
+        is_checked = not force and publisher.status is not None
+        if is_checked:
             check_availability(cluster, publisher, nodes)
         nodes = nodes + certificates.list_revoked_nodes(cluster, _list_radios(nodes))
         certificates.revoke_certificates(cluster, nodes, f"reissue {format_nodes(nodes)}")
         _issue_certificates(cluster, nodes, keeps_keys=bool(publisher.report))
-        try:
-            if change := publisher.publish_settings():
+        try:  # A gateway without a status would deliver a revocation that nobody has checked.
+            if (force or is_checked) and (change := publisher.publish_settings()):
                 console.print(f"Revoked the previous keys at frame {change.frame}.")
+                return
         except UnpublishedError:
             if publisher.report:
                 raise
-            error_console.print(
-                f"warning: a running node may still accept the previous keys ({publisher.failure})."
-                f" Once a gateway serves, run `spectrum-watch publish {cluster.directory}`",
-                soft_wrap=True,
-            )
+        error_console.print(
+            f"warning: a running node may still accept the previous keys ({publisher.failure}). "
+            f"Once a gateway serves, run `spectrum-watch publish {cluster.directory}`",
+            soft_wrap=True,
+        )
 
 
 def _issue_certificates(cluster: Cluster, nodes: Collection[NodeId], *, keeps_keys: bool) -> None:
@@ -122,7 +124,13 @@ def revoke_nodes(
 
 
 @authority_commands.command("add")
-def add_authority(directory: ClusterArgument, token: TokenOption = None) -> None:
+def add_authority(
+    directory: ClusterArgument,
+    token: TokenOption = None,
+    force: Annotated[
+        bool, typer.Option("--force", help="Replace a new authority whose key is lost, and unused.")
+    ] = False,
+) -> None:
     """Create a new authority, which every node then trusts beside the old one."""
     cluster = load_original(directory)
     _require_tls(cluster)
@@ -130,8 +138,8 @@ def add_authority(directory: ClusterArgument, token: TokenOption = None) -> None
         current = authority.load_current_authority(cluster)
         successor = authority.load_next_authority(cluster)
         trust, report = settings.read_trust(cluster), publisher.report
-        if len(trust.authorities) > 1 and report and report.rotated_nodes:
-            _check_successor(cluster, successor)  # Otherwise no node needs a lost successor.
+        if len(trust.authorities) > 1 and (not force or (report and report.rotated_nodes)):
+            _check_successor(cluster, successor)  # Another directory may have issued under it.
         successor = successor or authority.create_next_authority(cluster)
         if successor.encode_der() not in trust.authorities:
             trust = replace(trust, authorities=(current.encode_der(), successor.encode_der()))
@@ -200,7 +208,8 @@ def _check_successor(cluster: Cluster, successor: authority.Issuer | None) -> No
     if successor is None or trusted[-1:] != (successor.encode_der(),):
         raise InputError(
             f"{cluster.directory}/tls/authority.next.pem lacks the newest authority that the nodes "
-            "trust; repeat an interrupted `authority add`, or use the directory that ran it"
+            "trust; repeat an interrupted `authority add`, or use the directory that ran it. If "
+            "that is lost and no node uses its certificates, run `authority add --force`"
         )
 
 

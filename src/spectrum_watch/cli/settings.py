@@ -3,11 +3,12 @@
 import os
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 
-from spectrum_watch.api import CHANGE_ID_HEADER, SavedChange, SettingReport
+from spectrum_watch.api import CHANGE_ID_HEADER, ClusterStatus, SavedChange, SettingReport
 from spectrum_watch.cli.gateway_sockets import create_socket_class, read_gateway_trust
 from spectrum_watch.cli.options import ClusterArgument, TokenOption, console, error_console
 from spectrum_watch.client.subscriber import GatewayUnavailableError, Subscriber
@@ -72,6 +73,16 @@ class Publisher:
                 )
         self.cluster = membership.update_configuration_file(self.cluster)
         return self.report is not None and self.report.settings != previous
+
+    @cached_property
+    def status(self) -> ClusterStatus | None:
+        """A gateway without the holders withholds its settings, but may still report its status."""
+        try:
+            return self.subscriber.get_status()
+        except (GatewayUnavailableError, InputError):
+            if self.report:
+                raise
+            return None
 
     def publish_settings(self, *, repeats: bool = False) -> SavedChange | None:
         """Save the directory's settings that are not in force, or all. Return the latest change.

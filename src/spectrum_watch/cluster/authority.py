@@ -60,7 +60,7 @@ def read_listed_authorities(cluster: Cluster) -> tuple[bytes, ...]:
 
 def create_authority(cluster: Cluster) -> None:
     issuer = _generate_authority(cluster)
-    _append_certificates(get_history_path(cluster), [issuer.certificate])
+    _append_certificates(get_history_path(cluster), [issuer.certificate], private=True)
     write_file(_get_key_path(cluster), encode_key(issuer.key), private=True)
     write_file(cluster.authority_path, encode_certificate(issuer.certificate))
 
@@ -186,9 +186,11 @@ def _read_certificates(path: Path) -> list[x509.Certificate]:
         raise InputError(f"cannot load the certificate authority: {error}") from None
 
 
-def _append_certificates(path: Path, certificates: list[x509.Certificate]) -> None:
+def _append_certificates(
+    path: Path, certificates: list[x509.Certificate], *, private: bool = False
+) -> None:
     merged = dict.fromkeys([*(_read_certificates(path) if path.exists() else ()), *certificates])
-    write_file(path, b"".join(map(encode_certificate, merged)))
+    write_file(path, b"".join(map(encode_certificate, merged)), private=private)
 
 
 def _get_key_path(cluster: Cluster) -> Path:

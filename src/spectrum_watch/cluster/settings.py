@@ -18,10 +18,8 @@ from spectrum_watch.protocol.settings import (
     MAX_VALUE_BYTES,
     RECIPIENTS,
     SERVERS,
-    TOKENS,
     TRUST,
     SignedSetting,
-    TokenTable,
     Trust,
     Value,
 )
@@ -55,13 +53,14 @@ def read_trust(cluster: Cluster) -> Trust:
 def sign_settings(
     cluster: Cluster, values: Mapping[str, object], description: str
 ) -> list[SignedSetting]:
-    """Store and return the next version of each setting in `values`, all or none."""
+    """Store and return the next versions of each setting in `values`, all or none."""
     settings, trust = read_setting_set(cluster), values.get(TRUST)
     trust = trust if isinstance(trust, Trust) else settings.get_trust()
     signed = []
     for name, value in values.items():
-        value, version = _limit_size(settings, name, value), settings.get_version(name) + 1
-        signed.append(_sign_value(cluster, trust, name, version, value, description))
+        parts = _limit_size(settings, name, value)
+        for version, part in enumerate(parts, settings.get_version(name) + 1):
+            signed.append(_sign_value(cluster, trust, name, version, part, description))
     _write_settings(cluster, [*settings, *signed])
     return signed
 
@@ -157,17 +156,27 @@ def _list_values(settings: SettingSet, name: str) -> list[Any]:
     return settings.list_values(name)
 
 
-def _limit_size(settings: SettingSet, name: str, value: Any) -> object:
-    """Return `value`, or else a part with its changes. Nodes then keep the earlier versions too."""
-    candidates = [value]
-    if name == TOKENS and (table := settings.get_value(TOKENS, TokenTable)):
-        changes = dict(value.items() - table.items())
-        candidates += [settings.list_values(name)[-1] | changes, changes]
-    elif name == TRUST and name in settings.latest:
-        times = dict(value.revoked_before.items() - settings.get_trust().revoked_before.items())
-        parts = settings.list_values(name)[-1].revoked_before | times, times
-        candidates += [replace(value, revoked_before=part) for part in parts]
-    return next(filter(is_within_limit, candidates), value)
+def _limit_size(settings: SettingSet, name: str, value: Any) -> list[Any]:
+    """Return `value`, or else parts with its changes. Nodes then keep the earlier versions too."""
+    if name == SERVERS or is_within_limit(value):
+        return [value]
+
+    def get_entries(item: Any) -> dict[str, Any]:
+        return dict(item.revoked_before if name == TRUST else item)
+
+    def create_parts(entries: list[tuple[str, Any]]) -> list[Any]:
+        part = replace(value, revoked_before=dict(entries)) if name == TRUST else dict(entries)
+        if is_within_limit(part) or not (half := len(entries) // 2):
+            return [part]
+        return create_parts(entries[:half]) + create_parts(entries[half:])
+
+    known = latest = {}
+    if name in settings.latest:
+        known = get_entries(settings.get_value(name, object))
+        latest = get_entries(settings.list_values(name)[-1])
+    changes = {key: item for key, item in get_entries(value).items() if known.get(key) != item}
+    parts = create_parts(list((latest | changes).items()))
+    return parts if len(parts) == 1 else create_parts(list(changes.items()))
 
 
 def _sign_value(

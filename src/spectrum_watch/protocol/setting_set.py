@@ -151,7 +151,8 @@ def _merge_trusts(trusts: Sequence[Trust]) -> Trust:
     stages = [trust.authorities for trust in reversed(trusts)]
     signers = {stage[:1] for stage in stages}
     retired = {stage[:1] for stage in stages if len(stage) > 1 and stage[1:] in signers}
-    current = (stage for stage in stages if stage[:1] not in retired)
+    current = [stage for stage in stages if stage and stage[:1] not in retired]
+    current = [stage for stage in current if stage[0] == current[0][0]]  # The latest signer's.
     return Trust(revoked_before, max(current, key=len, default=stages[0]))
 
 
