@@ -38,5 +38,6 @@ now measures each prefix of them, and the second scans the path. Means over eigh
 Scanning the path in the second query also when up to three channels are new gained under 0.1 more, for up to 18% more bytes. Narrow scans up to the fifth query, other prices for states, and no limit on the depth each changed the iterations by
 under 10%. One scan per step remains the floor. A single report of each channel's largest term over the states was rejected by calculation: its idle mean is about the early states' winning term.
 
-**Test.** `test_iteration_count_fits_a_frame_period` in `tests/recovery/test_coherent_matrices.py` (expected to fail) counts
-iterations with sub-band matrices: about 20, where 10 fit a frame period.
+**Test.** `test_iteration_count_fits_a_frame_period` in `tests/recovery/test_coherent_matrices.py` counts
+iterations with sub-band matrices, where 10 fit a frame period. It took about 20, and passes since [equalized terms](sub-bands-listed-idle-channels.md) select no idle channels.
+Sparse matrices in a full band still take dozens.

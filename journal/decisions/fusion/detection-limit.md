@@ -29,4 +29,6 @@ The matrix's hash first used its entries' signs, which broke the test that a rot
 
 **The worst limit of an interval** is one element of the index's count vector that is merged by maximum. "Unknown" is the largest code, so it spreads by itself.
 
+**Later changes.** [Deaf radios](../../bugs/fusion/deaf-radios-lowered-the-limit.md) and [structured matrices](../../bugs/fusion/coherent-matrices-understated-the-limit.md) made this limit far too low, and are now allowed for.
+
 **Not done.** A map does not say whether all contributors were calibrated. In a partly calibrated fleet the limit mixes units.
