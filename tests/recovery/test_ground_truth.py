@@ -102,10 +102,14 @@ def test_independent_entries_keep_the_plain_terms(family, shape):
         assert (structure.orthogonality, len(structure.profiles)) == (0, 0)
 
 
-def solve_noisy_sub_band_with_plain_terms(monkeypatch, world, noise_db):
-    """The receivers answer as those of release 1.0.0 do: they find no structure."""
+def hide_structure(monkeypatch):
+    """New receivers answer as those of release 1.0.0 do: they find no structure."""
     plain = analyze_structure(prepare_matrix(create_matrices(World(0, 1))[0]))
     monkeypatch.setattr(pursuit, "analyze_structure", lambda _: plain)
+
+
+def solve_noisy_sub_band_with_plain_terms(monkeypatch, world, noise_db):
+    hide_structure(monkeypatch)
     matrices, generator = create_matrices(world), np.random.default_rng(0)
     frame = generator.standard_normal(matrices.shape[:2])
     frame[:, ::4] *= 10 ** (noise_db / 20)
@@ -130,6 +134,18 @@ def test_plan_stays_small_if_a_whole_sub_band_stands_out(monkeypatch):
 def test_limit_is_unknown_if_coherent_receivers_do_not_report_their_worst_channel(monkeypatch):
     result = solve_noisy_sub_band_with_plain_terms(monkeypatch, World(1, 48, "sub-band"), 0)
     assert (len(result.channels), result.saturated, result.detection_limit_db) == (9, True, None)
+
+
+def test_limit_of_a_partly_upgraded_fleet_counts_only_on_the_receivers_that_report(monkeypatch):
+    matrices = create_matrices(World(1, 48, "filtered", channel_count=1024))
+    generator = np.random.default_rng(0)
+    frame = np.einsum("lmk,lk->lm", matrices[:, :, ::200], generator.normal(0, 100, (48, 6)))
+    frame = np.float32(frame + generator.standard_normal(frame.shape))
+    fleet = Fleet(matrices)
+    upgraded_db = fleet.solve(frame).occupancy.detection_limit_db
+    hide_structure(monkeypatch)
+    fleet.pursuits[16:] = Fleet(matrices[16:]).pursuits
+    assert fleet.solve(frame).occupancy.detection_limit_db > upgraded_db + 3
 
 
 def test_strong_hopper_does_not_end_the_covariance_method():

@@ -8,6 +8,6 @@
 fleet whose shared correlations nobody reports. Such a map is `saturated`, which every analysis, also that of an older gateway, already reads as unknown.
 `init` refuses a roster that could never pass the threshold, such as 4 receivers at M = 8.
 
-**Cost.** The tester's sub-band world now states 20 dB instead of 7.4. Maps with channels stay `saturated` while seven eighths of such a fleet's receivers run 1.0.0.
+**Cost.** The tester's sub-band world now states 20 dB instead of 7.4. In such a fleet the limit counts on no receiver of 1.0.0, so maps with channels stay `saturated` until enough are upgraded.
 
 **Tests.** `test_emitter_above_the_limit_is_listed` and `test_limit_is_unknown_if_coherent_receivers_do_not_report_their_worst_channel` in `tests/recovery/test_ground_truth.py`.

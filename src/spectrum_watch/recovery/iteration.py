@@ -11,6 +11,7 @@ from spectrum_watch.recovery.kernels.coherence import detect_coherence
 from spectrum_watch.recovery.kernels.terms import TermTable, decode_terms
 from spectrum_watch.recovery.kernels.votes import summarize_scans
 from spectrum_watch.recovery.query import (
+    MAX_COARSE_CODE,
     REPORT_SENSITIVITY,
     TRAILING_CODE_COUNT,
     UNIT_LOSS_CODE,
@@ -43,6 +44,8 @@ class Evidence(NamedTuple):
     """`table.terms`, followed by the rows of the states with REPORT_SENSITIVITY."""
     has_sub_bands: bool
     """By those states: at least half of the contributors equalize their sub-bands."""
+    has_unreported_dependence: bool
+    """The contributors that report no worst channel in those states have dependent terms."""
 
 
 @dataclass(slots=True, eq=False)
@@ -58,11 +61,10 @@ class Iteration:
             query, total, scans = self.query, self.total, b""
             count = total.contributors.bit_count()
             table = decode_terms(query.encoded, total.moments, count, shape.projection_count)
-            state_terms, has_sub_bands = table.terms, False
+            state_terms, reports = table.terms, None
             if query.reports_sensitivity:
                 table = _omit_sensitivity_rows(table)
                 reports = decode_sensitivities(query, total.levels, len(query.states) - 1)
-                has_sub_bands = reports is not None and reports.is_mostly_sub_bands
             if len(total.votes):
                 law = build_width(shape.projection_count, query.proposal_threshold).law
                 scans = summarize_scans(*table[:3], law, total.votes, count).tobytes()
@@ -73,12 +75,18 @@ class Iteration:
                 total.moments[start:end], total.moments[coarse_count:][start:end],
                 query.sketch_count, count, shape.projection_count, shape.channel_count,
             )  # fmt: skip
-            is_dependent = detect_dependence(total.moments.item(end), count)
-            is_coherent |= detect_strong_dependence(total.moments.item(end), count)
+            square_sum = total.moments.item(end)
+            is_dependent = is_unreported = detect_dependence(square_sum, count)
+            is_coherent |= detect_strong_dependence(square_sum, count)
+            if reports:
+                reported_count = int(reports.is_structured.sum())
+                is_unreported = reported_count < count and detect_dependence(
+                    square_sum - reported_count * MAX_COARSE_CODE**2, count - reported_count
+                )
             exact_fit_loss = total.moments.item(end + 1) / UNIT_LOSS_CODE**2
             self._evidence = Evidence(
                 count, table, scans, is_coherent, sparsity, is_common, is_dependent, exact_fit_loss,
-                state_terms, has_sub_bands,
+                state_terms, bool(reports and reports.is_mostly_sub_bands), is_unreported,
             )  # fmt: skip
         return self._evidence
 

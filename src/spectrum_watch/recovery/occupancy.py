@@ -94,7 +94,7 @@ def build_occupancy(
     """Return the frame whose path visits `rows` of `iteration`'s table.
 
     `shares_correlations` tells whether the same columns are strongly correlated at many receivers.
-    The detection limit is then unknown, unless those receivers report their worst channels.
+    The detection limit then counts only on the receivers that report their worst channels.
     """
     evidence, query, row = iteration.decode_evidence(shape), iteration.query, rows.item(-1)
     table = evidence.table
@@ -102,7 +102,13 @@ def build_occupancy(
     is_full, count = len(scores) == shape.max_support_size, criterion.contributor_count
     levels = decode_levels(query, iteration.total.levels, row)
     sensitivities = decode_sensitivities(query, iteration.total.levels, row)
-    limit_db = estimate_detection_limit(shape, levels, scores, sensitivities)
+    limit_db = None
+    if not (shares_correlations and len(scores)):
+        limit_db = estimate_detection_limit(shape, levels, scores, sensitivities)
+    elif sensitivities:
+        limit_db = estimate_detection_limit(
+            shape, levels, scores, sensitivities.assume_deaf_others()
+        )
     unconfirmed: tuple[tuple[int, float], ...] = ()
     if sensitivities and sensitivities.is_structured.sum() >= MIN_STRUCTURED_FRACTION * count:
         terms = evidence.state_terms[query.find_sensitivity_state(row)]  # NaN for other channels.
@@ -110,8 +116,6 @@ def build_occupancy(
         pairs = zip(details[0, ~is_confirmed].tolist(), scores[~is_confirmed].tolist(), strict=True)
         unconfirmed = tuple(pairs)
         details, scores = details[:, is_confirmed], scores[is_confirmed]
-    elif shares_correlations and len(scores):
-        limit_db = None
     channels, supporter_counts = details.tolist()
     return Occupancy(
         saturated=is_full or crowding.is_saturated or limit_db is None,

@@ -57,6 +57,11 @@ class Sensitivities(NamedTuple):
     def is_mostly_sub_bands(self) -> bool:
         return bool(2 * self.has_sub_bands.sum() >= len(self.has_sub_bands))
 
+    def assume_deaf_others(self) -> "Sensitivities":
+        """Return the reports, with a term of 1 for every receiver that has sent none."""
+        max_terms = np.where(self.is_structured, self.max_terms, 1)
+        return self._replace(is_structured=np.ones_like(self.is_structured), max_terms=max_terms)
+
 
 def encode_front_end(
     matrix: PreparedMatrix, sketches: NDArray[np.uint8], calibration_db: float

@@ -45,7 +45,7 @@ def verify_frame(shape: Shape, iterations: Sequence[Iteration]) -> Occupancy | N
         return None
     criterion = create_criterion(shape, evidence.contributor_count)
     base_channels = progress.base_channels or ()
-    shares_correlations = evidence.has_dependent_terms and any(
+    shares_correlations = evidence.has_unreported_dependence and any(
         item.decode_evidence(shape).has_common_structure for item in searches
     )
     return build_occupancy(
