@@ -36,6 +36,8 @@ they lose 3 dB with 32 receivers, and their `x²` is no power, so levels would b
 Kaiser 12 costs 1 dB where a frame has one segment, and nothing at 20 MS/s (Hann −0.4; 3.7, Kaiser −0.4; 3.3, polyphase −0.8; 5.9). It was chosen for sidelobes
 at −90 dB, since 12-bit radios have carriers far above the 45 dB that were tried. The polyphase bank needs half the FFTs, but also a rate that is a multiple of the channel width.
 
+The segments' positions and the floor's blocks have changed since these runs: see [frame boundaries](sdr-frame-boundaries.md).
+
 The floor is estimated across frequency in each frame. An average over time would absorb steady carriers and need a reset at each gain change. It was not built.
 
 ## Wrong guesses
