@@ -200,14 +200,14 @@ def test_occupancy_equals_brute_force(history, data):
         history.check_counts(item, item.from_frame, item.to_frame, channels)
 
     minute_starts = np.flatnonzero(np.diff(frame_minutes))
-    listed = history.listed & ~history.is_partial[:, None]
+    listed = history.listed & ((history.status == Status.OK) & ~history.is_partial)[:, None]
     per_frame = history.select(listed, frames.start, frames.stop, channels).sum(axis=1)
     running = np.concatenate([[0], per_frame.cumsum()])[minute_starts]
     hourly = running[60:] - running[:-60]
     if hourly.any():
         hour = report.busy_hour
         assert hour.from_frame == frames.start + minute_starts[hourly.argmax()]
-        assert hour.occupied_count + hour.unresolved_occupied_count == hourly.max()
+        assert hour.occupied_count == hourly.max()
         history.check_counts(hour, hour.from_frame, hour.to_frame, channels)
     else:
         assert report.busy_hour is None

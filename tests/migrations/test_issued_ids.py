@@ -19,7 +19,11 @@ from spectrum_watch.configuration import Cluster, Configuration
 from spectrum_watch.formats.sites import describe_sites
 from spectrum_watch.gateway.history import indexer
 from spectrum_watch.gateway.history.blocks import format_key
-from spectrum_watch.gateway.history.changes import Attachment, encode_attachment
+from spectrum_watch.gateway.history.changes import (
+    Attachment,
+    encode_attachment,
+    iterate_attachments,
+)
 from spectrum_watch.gateway.history.database import compress, open_writer
 from spectrum_watch.gateway.history.incidents import find_incident, list_undelivered
 from spectrum_watch.migrations.gateway_index import MIGRATION
@@ -92,17 +96,33 @@ def check_upgrade(log, served, directory):
                 assert new["start_frame"] < old["end_frame"] > old["start_frame"] < new["end_frame"]
                 assert new["first_channel"] <= old["last_channel"]
                 assert old["first_channel"] <= new["last_channel"]
-        assert count_actions(incidents) == count_actions(served["incidents"])
+        assert count_actions(incidents) == count_actions(add_durations(log, served["incidents"]))
     return new_ids
 
 
-def list_actions(incident):
-    """Omit `duration_s`, which earlier releases did not serve."""
-    return [action | {"duration_s": None} for action in incident["actions"]]
+def add_durations(log, incidents):
+    """Give the served actions their `duration_s` from the log. Earlier releases omitted it."""
+    durations = {
+        (record.frame, action.action, action.note): {"duration_s": action.duration_s}
+        for record in log.records
+        for _, attachment in iterate_attachments(record)
+        for _, action in filter(None, [attachment.incident_action])
+        if action.duration_s
+    }
+    return {
+        key: item
+        | {
+            "actions": [
+                each | durations.get((each["frame"], each["action"], each["note"]), {})
+                for each in item["actions"]
+            ]
+        }
+        for key, item in incidents.items()
+    }
 
 
 def count_actions(incidents):
-    return Counter(str(action) for item in incidents.values() for action in list_actions(item))
+    return Counter(str(action) for item in incidents.values() for action in item["actions"])
 
 
 @pytest.mark.parametrize("name", SERVED["logs"])
@@ -113,9 +133,10 @@ def test_log_keeps_its_alerts_ids_and_actions(tmp_path, name):
     reader = create_reader(log, tmp_path)
     if {item["id"] for item in list_incidents(reader)} == served["incidents"].keys():
         assert {new_ids[item] for item in served["incidents"]} == served["incidents"].keys()
-        found = {item["id"]: (item["state"], list_actions(item)) for item in list_incidents(reader)}
+        found = {item["id"]: (item["state"], item["actions"]) for item in list_incidents(reader)}
         assert found == {
-            key: (item["state"], list_actions(item)) for key, item in served["incidents"].items()
+            key: (item["state"], item["actions"])
+            for key, item in add_durations(log, served["incidents"]).items()
         }
         queue = [[list(key), item.id] for key, item in list_undelivered(reader, (0, 0), 1000)]
         assert queue == served["queue"]

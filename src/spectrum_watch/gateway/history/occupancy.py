@@ -130,8 +130,7 @@ class _Minutes:
                 vector, _ = counts.sum_channels(reader, database, edge)
                 totals[minute - self._first + 1] = counts.total_channels(band, vector, channels)
         self._totals = totals.cumsum(axis=0)
-        listings = self._totals[:, counts.GROUP_COUNT :]
-        self._occupied = listings[:, counts.COVERED] + listings[:, counts.SATURATED]
+        self._occupied = self._totals[:, counts.GROUP_COUNT + counts.COVERED]
 
     def list_periods(self, period_minutes: int) -> list[api.PeriodOccupancy]:
         starts = range(self._first - self._first % period_minutes, self._end, period_minutes)
