@@ -78,7 +78,8 @@ def test_incident_before_a_cut_has_an_archived_position(tmp_path):
     reader = create_truncated_reader(log, tmp_path)
     truncate_log(log, reader, log.end_frame - 100)
     origins = [find_incident(reader, item["id"], 0).origin for item in list_incidents(reader)]
-    assert [item.unknown_reason for item in origins] == ["archived", "not_measured"]
+    reasons = [(item.unknown_reason, item.is_archived) for item in origins]
+    assert reasons == [(None, True), ("not_measured", False)]
 
 
 def test_sighting_of_a_carrier_that_is_covered_now_does_not_hold_back_a_cut(tmp_path):

@@ -8,8 +8,8 @@
 
 **Fix.** A report is ignored if its sites date from the interval's end or later. If no other exists, the same transmission's preceding report counts.
 Without that, as a tester (a model) showed, any change erased the positions of the 5 s before it.
-Reports before the cut are ignored whether or not their rows are deleted yet, and give the reason `archived`.
+Reports before the cut are ignored whether or not their rows are deleted yet, and give `is_archived` with a null reason.
 
-**Cost.** The commands of 1.0.0 cannot decode that reason, so they cannot show or locate such an incident. A flag beside `not_measured` would suit them, but would leave the false reason in the API.
+**Cost.** Such an origin has neither a position nor a reason. A new reason `archived` was tried first, but the commands of 1.0.0 then failed on every such incident.
 
 **Tests.** `tests/gateway/test_origin_history.py`.

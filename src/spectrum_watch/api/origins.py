@@ -30,10 +30,11 @@ class Position(Struct, gc=False):
     assumes_single_emitter: bool = True
 
 
-class Origin(Struct, gc=False):
+class Origin(Struct, gc=False, omit_defaults=True):
     """The strongest `receivers` of an emission, the `region` of the strongest, and its position.
 
-    Exactly one of `position` and `unknown_reason` is null.
+    Exactly one of `position` and `unknown_reason` is null. The exception is an incident whose
+    levels a cut has removed: both are null, and `is_archived` is present.
     """
 
     receivers: list[ReceiverLevel]
@@ -41,6 +42,6 @@ class Origin(Struct, gc=False):
     sample_count: int
     position: Position | None
     unknown_reason: (
-        Literal["not_measured", "archived", "too_few_receivers", "geometry", "no_single_source"]
-        | None
+        Literal["not_measured", "too_few_receivers", "geometry", "no_single_source"] | None
     )
+    is_archived: bool = False

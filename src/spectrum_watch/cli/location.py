@@ -21,7 +21,6 @@ LocateOption = Annotated[
 
 _UNKNOWN_REASONS = {
     "not_measured": "no levels are saved for it",
-    "archived": "its levels were archived and removed; its evidence bundle has them",
     "too_few_receivers": "too few receivers heard it",
     "geometry": "the receivers that heard it do not surround it",
     "no_single_source": "the levels do not fit one emitter",
@@ -63,6 +62,8 @@ def format_origin(origin: Origin) -> str:
     if position := origin.position:
         text = f"{position.latitude:.3f}, {position.longitude:.3f}"
         text += f" within {position.semi_major_km:.1f} km (90%, if one emitter)"
+    elif origin.is_archived:
+        text = "unknown: its levels were archived and removed; its evidence bundle has them"
     else:
         text = f"unknown: {_UNKNOWN_REASONS[origin.unknown_reason or 'not_measured']}"
     for strongest in origin.receivers[:1]:

@@ -86,12 +86,12 @@ function selectNeighbourhood(receivers, strongest) {
   return receivers;
 }
 
-function renderPosition({ position, region, unknown_reason }) {
+function renderPosition({ position, region, unknown_reason, is_archived }) {
   if (!position)
     return createElement(
       "p.warning",
       {},
-      `Unknown: ${UNKNOWN_REASONS[unknown_reason] ?? getLabel(unknown_reason)}`,
+      `Unknown: ${UNKNOWN_REASONS[is_archived ? "archived" : unknown_reason] ?? getLabel(unknown_reason)}`,
     );
   const axesKm = [position.semi_major_km, position.semi_minor_km].map((km) => (2 * km).toFixed(1));
   return createMetrics(

@@ -104,7 +104,7 @@ class OriginSearch:
     def find_origin(self, extent: LevelExtent) -> api.Origin:
         rows, measured = self._find_rows(extent), []
         if not rows and extent.frames.start < self._stored_frame:
-            return api.Origin([], None, 0, None, "archived")
+            return api.Origin([], None, 0, None, None, is_archived=True)
         sites = self._get_sites(rows[0].site_frame) if rows else []
         for row in rows:
             report = self._get_report(row.log_frame)
