@@ -43,6 +43,29 @@ def test_requests_partition_the_due_receivers_and_carry_their_oldest_unsent_task
         assert overflowing == sum(1 << key for key in iterate_bits(due) if unsent[key])
 
 
+def test_request_of_large_queries_fits_the_size_limit_of_the_link():
+    table = TaskTable(Shape(16, 128), Counter())
+    for task_id in range(MAX_TASK_COUNT):
+        table.open_task(SOLVER, Order(task_id, task_id, 0, 1, bytes(9000), b"", 1.0), 1, -1, 0, 1.0)
+    counts, due = [], 1
+    while due:
+        groups, due = table.take_unsent_tasks(due, 0)
+        counts.append(len(groups[1]))
+    assert 9000 * max(counts) < 256 << 10
+    assert sum(counts) == MAX_TASK_COUNT
+
+
+def test_sums_beyond_the_size_limit_follow_in_the_next_step(monkeypatch):
+    monkeypatch.setattr("spectrum_watch.aggregator.tasks.MAX_SUMS_BYTES", 1)
+    table = TaskTable(Shape(16, 128), Counter())
+    for task_id in range(3):
+        order_receivers(table, task_id, 1)
+    table.add_answers([(0, Answer(1, dict.fromkeys(range(3), PAYLOAD)))])
+    for task_id in range(3):
+        assert table.report_time <= 1.0
+        assert [item[0] for item in table.take_sums(1.0)[SOLVER].sums] == [task_id]
+
+
 def order_receivers(table, task_id, receivers, first_task_id=None):
     first_task_id = task_id if first_task_id is None else first_task_id
     order = Order(task_id, first_task_id, first_task_id, 1, QUERY.encoded, b"", 1.0)

@@ -64,6 +64,18 @@ def test_changes_during_the_lead_are_saved_in_order_after_its_correction(change_
     assert cluster.change_roster(RosterAction.RELEASE, 19).frame < cluster.current_frame
 
 
+def test_outage_that_begins_during_a_stall_of_the_aggregators_closes_on_time():
+    cluster = create_cluster()
+    first_frame = cluster.current_frame + 20
+    cluster.get_outcome = lambda number, frame: (
+        Outcome.WAITING if number < 10 and frame >= first_frame else Outcome.STORED
+    )
+    for number in range(2):
+        cluster.stall_aggregator(number, 4)
+    cluster.run_for(7)
+    assert get_backlog_s(cluster) < 1
+
+
 def test_outage_closes_on_time_after_the_leaders_monotonic_clock_has_stopped():
     """To the leader, a suspension is a step of every other clock and the loss of its links."""
     cluster = create_cluster()

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from spectrum_watch.configuration import NodeId, Role
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
+from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import Status
 from tests.coordinator.test_lasting_defects import (
     RECEIVER_COUNT,
@@ -80,6 +81,21 @@ def test_backlog_of_hard_frames_drains_beside_a_distant_receiver(monkeypatch, de
     assert get_backlog_s(cluster) < 0.2
 
 
+@pytest.mark.parametrize("outcome", [Outcome.WAITING, Outcome.SKIPPED, Outcome.DELAYED])
+@pytest.mark.parametrize(("slow_count", "delay_s"), [(1, 0.3), (4, 0.7)])
+def test_maps_go_on_if_the_quorum_needs_slow_receivers_beside_absent_radios(
+    monkeypatch, outcome, slow_count, delay_s
+):
+    cluster = create_cluster()
+    require_iterations(monkeypatch, 2)
+    cluster.get_outcome = lambda number, _: outcome if number >= 12 else Outcome.STORED
+    cluster.delays_s = dict.fromkeys(range(slow_count), delay_s)
+    cluster.run_for(2)
+    restart_coordinator(cluster, 1.5)
+    cluster.run_for(10)
+    assert get_backlog_s(cluster) < 4
+
+
 def test_frames_whose_tasks_are_dropped_close_and_are_recovered():
     cluster = create_cluster()
     frame = cluster.current_frame + 10
@@ -122,6 +138,23 @@ def truncate_payloads(aggregator, receiver_id):
         return replace(answer, payloads=payloads) if number == receiver_id else answer
 
     aggregator._create_answer = create_malformed_answer
+
+
+def test_receiver_is_valid_from_the_frame_in_which_its_matrix_is_unique():
+    cluster = create_cluster()
+    health = cluster.healths[3]
+    cluster.healths[3] = cluster.healths[9]
+    cluster.run_for(0.5)
+    first_frame = cluster.current_frame + 1
+    cluster.get_outcome = lambda _, frame: (
+        Outcome.IMMINENT if frame >= first_frame else Outcome.STORED
+    )
+    cluster.run_for(0.1)
+    cluster.healths[3] = health
+    cluster.run_for(0.03)
+    cluster.get_outcome = lambda *_: Outcome.STORED
+    cluster.run_for(0.5)
+    check_maps([item for item in cluster.observer.records if item.frame >= first_frame], ROSTER)
 
 
 def test_every_aggregator_disconnects_in_the_step_of_a_poll():

@@ -2,6 +2,7 @@
 
 import fcntl
 import math
+import os
 import select
 import socket
 import ssl
@@ -321,6 +322,16 @@ def test_garbage_closes_only_its_own_link(tmp_path, start_server, tls):
         wait_until(lambda: (COORDINATOR, Poll(0.0)) in server.machine.events)
     check_still_serving(cluster, server)
     assert server.machine.counters["refused_connections"] > 30
+
+
+def test_step_that_serves_many_links_accepts_several_connections(cluster):
+    server = Server(cluster, AGGREGATOR, Recorder(), listen=True)
+    with ExitStack() as stack, closing(server):
+        for _ in range(10):
+            stack.enter_context(socket.create_connection(get_address(cluster, AGGREGATOR)))
+        events = select.epoll.fromfd(os.dup(server.fileno())).poll(5)
+        server.serve_events(events, 0.0, batched_count=100)
+        assert 5 < len(server.links) < 10
 
 
 def test_open_link_is_served_between_queued_handshakes(tls_cluster):

@@ -29,6 +29,8 @@ from spectrum_watch.recovery.sums import sum_payloads
 
 OVERDUE_REPORT_COUNT = 16
 """After a deadline, the most reports within the time that the task was given."""
+MAX_REQUEST_BYTES, MAX_SUMS_BYTES = 128 << 10, 4 << 20
+"""Of queries and of sums, from which a message is full. Its link's limit allows one more item."""
 
 
 @dataclass(slots=True, eq=False)
@@ -114,7 +116,7 @@ class TaskTable:
     ) -> tuple[dict[int, list[OpenTask]], int]:
         """Partition `receivers` by the tasks of their next request, which are oldest first.
 
-        Also return the receivers with more than MAX_TASK_COUNT.
+        Also return the receivers with more than one request holds.
         """
         groups: dict[int, list[OpenTask]] = {receivers: []} if receivers else {}
         full = overflowing = 0
@@ -137,7 +139,8 @@ class TaskTable:
                     groups[others] = entries.copy()
                 entries.append(entry)
                 groups[group & recipients] = entries
-                if len(entries) == MAX_TASK_COUNT:
+                size = sum([len(item.order.query) for item in entries])
+                if len(entries) == MAX_TASK_COUNT or size >= MAX_REQUEST_BYTES:
                     full |= group & recipients
         return groups, overflowing
 
@@ -180,11 +183,14 @@ class TaskTable:
     def take_sums(self, now: float) -> dict[NodeId, Sums]:
         """Return by solver what is new for the attempts that are due."""
         messages: defaultdict[NodeId, Sums] = defaultdict(lambda: Sums([], [], []))
+        size = 0
         for attempt in [item for item in self._unreported if item.report_time <= now]:
+            if size >= MAX_SUMS_BYTES:
+                break
             del self._unreported[attempt]
             attempt.report_time = max(attempt.deadline, now + attempt.report_period_s)
             for entry in attempt.tasks:
-                self._report_task(entry, messages[attempt.key[0]])
+                size += self._report_task(entry, messages[attempt.key[0]])
                 if not entry.pending_receivers:
                     del self.tasks[entry.id]
             attempt.tasks = [entry for entry in attempt.tasks if entry.pending_receivers]
@@ -215,12 +221,14 @@ class TaskTable:
             if entry.order.task_id == attempt.latest_task_id:
                 attempt.report_time = -math.inf
 
-    def _report_task(self, entry: OpenTask, message: Sums) -> None:
-        task_id, query = entry.order.task_id, entry.order.query
+    def _report_task(self, entry: OpenTask, message: Sums) -> int:
+        """Return the size of the sum that it adds to `message`."""
+        task_id, query, data = entry.order.task_id, entry.order.query, b""
         if entry.payloads and query:
             total, malformed = sum_payloads(self._shape, query, entry.payloads)
             if total is not None:
-                message.sums.append((task_id, encode_bitmap(total.contributors), total.encode()))
+                data = total.encode()
+                message.sums.append((task_id, encode_bitmap(total.contributors), data))
             if malformed:  # Their measurements may be valid, so they count as late.
                 self._counters["malformed_answers"] += len(malformed)
                 delayed = entry.outcomes.get(Outcome.DELAYED, 0)
@@ -230,3 +238,4 @@ class TaskTable:
         if entry.returned_receivers:
             message.returned.append((task_id, encode_bitmap(entry.returned_receivers)))
         entry.payloads, entry.outcomes, entry.returned_receivers = {}, {}, 0
+        return len(data)

@@ -167,14 +167,14 @@ class Dispatcher:
         self._release_deferred_jobs(job)
 
     def _check_duplicates(self, job: Job, contributors: int) -> bool:
-        """Return whether no two `contributors` share a matrix. Otherwise start again."""
+        """Return whether exactly the duplicates were left out. Otherwise start again."""
         duplicates = self._health.duplicates
         if job.is_old:
             duplicates = self._health.matrices.find_duplicates(contributors, job.frame)
             job.proven_duplicates |= duplicates
-        if contributors & duplicates:
+        if is_wrong := bool(contributors & duplicates or job.presumed_duplicates & ~duplicates):
             self.restart_job(job)
-        return not contributors & duplicates
+        return not is_wrong
 
     def _release_deferred_jobs(self, job: Job) -> None:
         self._queued |= dict.fromkeys(job.deferred or ())

@@ -96,11 +96,13 @@ class OutageTimer:
         The cluster's clock can only lower the result, which thus follows a drift or a step back.
         """
         end_time, previous_s = self._band.get_start_time(job.end_frame), self._clock_offset_s
-        offset_s = end_time - now if previous_s is None else max(end_time - now, previous_s)
+        if previous_s is None and job.is_late(self._budget_s, now):
+            return  # Its bound alone would be far too low.
+        self._clock_offset_s = (
+            end_time - now if previous_s is None else max(end_time - now, previous_s)
+        )
         if job.ended_at is not None:
-            self._clock_offset_s = min(offset_s, end_time - job.ended_at)
-        elif previous_s is not None:  # A backlog's bound alone would be far too low.
-            self._clock_offset_s = offset_s
+            self._clock_offset_s = min(self._clock_offset_s, end_time - job.ended_at)
 
     def record_quorum(self, job: Job) -> None:
         """`job` is the oldest live one. The next quorum is due a frame period later."""

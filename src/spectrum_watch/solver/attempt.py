@@ -176,6 +176,8 @@ class Attempt:
         context, quorum, replies = self._context, self.order.quorum, self._summarize_replies()
         possible = replies.holding | replies.expected & ~context.suspects[EXTENDED]
         unasked = self._enabled & context.connected & ~exchange.asked & ~context.suspects[EXTENDED]
+        first = find_first_exchange(self.exchanges)
+        unasked &= first.replies.contributors | ~first.asked  # The others would fail again.
         if possible.bit_count() < quorum <= (possible | unasked).bit_count():
             self.exchanges, self._wait = [], None if self._is_old else NORMAL
             self._ask_first_query(now)

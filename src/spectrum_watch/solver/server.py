@@ -12,8 +12,10 @@ from spectrum_watch.transport.server import Server
 class _SolverServer(Server):
     """Reads all sums before a step orders more, so that none queue behind its computation."""
 
-    def serve_events(self, events: list[tuple[int, int]], now: float) -> None:
-        super().serve_events(events, now)
+    def serve_events(
+        self, events: list[tuple[int, int]], now: float, batched_count: int = 0
+    ) -> None:
+        super().serve_events(events, now, batched_count)
         for descriptor, _ in events:
             if (link := self.links.get(descriptor)) and link.peer:
                 self.drain_link(link, now)

@@ -135,13 +135,15 @@ class BatchServer(Server, Generic[BatchedMessage]):
             self._send_multicast(sum(1 << idle.pop() for _ in range(count)), HEARTBEAT, now)
         return now if idle else deadline
 
-    def serve_events(self, events: list[tuple[int, int]], now: float) -> None:
+    def serve_events(
+        self, events: list[tuple[int, int]], now: float, batched_count: int = 0
+    ) -> None:
         numbers = self._numbers
         others = [event for event in events if event[0] not in numbers]
         if len(others) < len(events):
             ready = [numbers[descriptor] for descriptor, _ in events if descriptor in numbers]
             self._serve_batch(np.array(ready, np.int64), now)
-        super().serve_events(others, now)
+        super().serve_events(others, now, batched_count + len(events) - len(others))
 
     def send_outbox(self, now: float) -> None:
         for numbers, message in self._multicasts:

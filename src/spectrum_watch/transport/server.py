@@ -43,6 +43,7 @@ from spectrum_watch.transport.stop_signals import StopSignals
 
 MAX_EVENT_COUNT = 256
 MAX_HANDSHAKE_COUNT = 1024
+LINKS_PER_HANDSHAKE = 16
 MAX_DRAIN_READ_COUNT = 256
 HANDSHAKE_TIMEOUT_S = 10.0
 WARNING_INTERVAL_S = 5.0
@@ -146,17 +147,25 @@ class Server:
         deadline = self.advance(now)
         return deadline if deadline < self.maintenance_time else self.maintenance_time
 
-    def serve_events(self, events: list[tuple[int, int]], now: float) -> None:
+    def serve_events(
+        self, events: list[tuple[int, int]], now: float, batched_count: int = 0
+    ) -> None:
+        """A subclass has already served `batched_count` other links in this step."""
         opening = []
         for descriptor, _ in events:
             if (link := self.links.get(descriptor)) is not None and link.peer is not None:
                 self.serve_link(link, now)
             elif link is not None or descriptor in self._listeners:  # Not closed in this step.
                 opening.append(descriptor)
-        if opening:
-            # A handshake takes a millisecond, so a step serves only one. The choice is random so
-            # that a flood of unauthenticated connections cannot starve the others.
-            self._serve_handshake(secrets.choice(opening), now)
+        # A handshake takes a millisecond, so their count is in proportion to the step's other work.
+        # The choice is random so that a flood of unauthenticated connections starves no other.
+        for _ in range(1 + (batched_count + len(events) - len(opening)) // LINKS_PER_HANDSHAKE):
+            if not opening:
+                break
+            if (descriptor := secrets.choice(opening)) not in self._listeners:
+                opening.remove(descriptor)
+            if descriptor in self._listeners or descriptor in self.links:
+                self._serve_handshake(descriptor, now)
 
     def advance(self, now: float) -> float:
         deadline = self.machine.advance(now)
