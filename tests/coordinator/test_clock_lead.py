@@ -2,6 +2,9 @@
 
 import pytest
 
+from spectrum_watch.coordinator.job import Job
+from spectrum_watch.coordinator.outage_policy import OutageTimer
+from spectrum_watch.coordinator.roster import Roster
 from spectrum_watch.protocol.control import Change, RosterAction
 from spectrum_watch.protocol.fusion import Outcome
 from spectrum_watch.protocol.records import FRAME_LIMIT, MAX_ATTACHMENT_COUNT, Status
@@ -9,6 +12,7 @@ from tests.coordinator.scripted_fleet import HOLDER
 from tests.coordinator.test_lasting_defects import RECEIVER_COUNT, create_cluster, get_backlog_s
 from tests.coordinator.test_scheduler import check_maps
 from tests.peers import COORDINATOR
+from tests.simulator.cluster import create_configuration
 
 
 def create_cluster_with_lead(lead_s):
@@ -64,16 +68,13 @@ def test_changes_during_the_lead_are_saved_in_order_after_its_correction(change_
     assert cluster.change_roster(RosterAction.RELEASE, 19).frame < cluster.current_frame
 
 
-def test_outage_that_begins_during_a_stall_of_the_aggregators_closes_on_time():
-    cluster = create_cluster()
-    first_frame = cluster.current_frame + 20
-    cluster.get_outcome = lambda number, frame: (
-        Outcome.WAITING if number < 10 and frame >= first_frame else Outcome.STORED
-    )
-    for number in range(2):
-        cluster.stall_aggregator(number, 4)
-    cluster.run_for(7)
-    assert get_backlog_s(cluster) < 1
+def test_quorum_that_a_stall_has_delayed_does_not_delay_a_later_outage():
+    configuration = create_configuration(1, 1)
+    band, frame = configuration.band, configuration.first_frame
+    end_time = band.get_start_time(frame + 1)
+    timer = OutageTimer(configuration, lambda now: end_time + now)
+    timer.confirm_clock(Job(frame, frame + 1, Roster.from_configuration(configuration), 0.0), 8.0)
+    assert timer.limit_end_frame(FRAME_LIMIT, 9.0) > band.get_frame(end_time + 8.5)
 
 
 def test_outage_closes_on_time_after_the_leaders_monotonic_clock_has_stopped():
