@@ -154,7 +154,9 @@ def test_overload_is_omitted_or_creates_no_channel(seed):
     deviation = max(2.0 ** (2 - storage.bit_count), 0.001)
     for amplitude in 0.9, 1.02, 1.1, 1.3, 3:
         samples = amplitude * tones + radio.create_noise(deviation)
-        components, true_share = storage.convert_samples(samples)
+        components, _ = storage.convert_samples(samples)
+        frame = samples[radio.channelizer.margin_count :][: radio.frame_size]
+        _, true_share = storage.convert_samples(frame)
         share = radio.channelizer.measure_spectrum(components).clipping.share
         assert share <= true_share
         if share <= MAX_CLIPPED_SHARE:
@@ -198,3 +200,31 @@ def test_occupied_neighbours_do_not_mask_a_weak_channel(raster_hz):
     samples += (3 * (radio.detector.threshold - 1) * noise_power) ** 0.5 * radio.create_tone(13)
     frames = ((samples + radio.create_noise(0.01)).view(np.float64) for _ in range(20))
     assert sum(13 in radio.detect_powers(components) for components in frames) >= 19
+
+
+@pytest.mark.parametrize("frame_period_ms", [10, 12, 40])
+@pytest.mark.parametrize("distance", [3, 10, 50])
+@pytest.mark.parametrize("is_modulated", [False, True])
+def test_burst_beside_a_strong_carrier_stays_in_its_frame(frame_period_ms, distance, is_modulated):
+    radio = Radio(2.4e6, 468.75, frame_period_ms, is_shared=True)
+    unit = radio.get_noise_power(0.001) ** 0.5
+    carrier = 10 ** (60 / 20) * unit * radio.create_tone(1000)
+    carrier *= 1 + 0.3 * is_modulated * np.cos(2 * np.pi * 40 * radio.indices / 2.4e6)
+    for frame, expected in (-1, set()), (0, {1000 + distance}), (1, set()):
+        is_on = radio.indices // radio.frame_size == frame
+        burst = 10 ** (28 / 20) * unit * radio.create_tone(1000 + distance) * is_on
+        powers = radio.detect_powers((carrier + burst + radio.create_noise(0.001)).view(np.float64))
+        assert powers[1000] == pytest.approx(1e6 * unit**2, rel=0.35)
+        assert expected <= powers.keys()
+        assert frame == 0 or powers.keys() <= {999, 1000, 1001}
+
+
+@pytest.mark.parametrize("storage", STORAGES[:5])
+@pytest.mark.parametrize("frame", [-1, 1])
+def test_overload_of_an_adjacent_frame_spoils_nothing(storage, frame):
+    radio = Radio(2.4e6, 468.75, 10, is_shared=True)
+    pulse = 2 * radio.create_tone(1500) * (radio.indices // radio.frame_size == frame)
+    samples = pulse + 0.05 * radio.create_tone(1000) + radio.create_noise(0.03)
+    components, _ = storage.convert_samples(samples)
+    assert radio.channelizer.measure_spectrum(components).clipping.share == 0
+    assert list(radio.detect_powers(components)) == [1000]

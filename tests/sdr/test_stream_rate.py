@@ -81,3 +81,14 @@ def test_stream_without_samples_is_logged(monkeypatch):
     assert not list(read_stream(reader, framer))
     os.close(reader)
     assert "no samples arrive" in messages[0]
+
+
+@pytest.mark.parametrize("link_share", [0.1, 0.38, 0.7])
+def test_blocks_in_many_reads_with_jitter_are_not_taken_for_losses(link_share):
+    framer, generator, frame_count, now = create_framer(), np.random.default_rng(0), 0, 0
+    for block in range(1, 400):
+        now = max(now, 0.055 * block + generator.uniform(0, 0.004))
+        for _ in range(55):
+            now += 0.001 * link_share
+            frame_count += len(framer.add_chunk(bytes(160), START_TIME + now))
+    assert frame_count > 0.95 * now / 0.01

@@ -12,6 +12,7 @@ Clipping under the 1% at which a frame is omitted also made products, such as in
 | The share at the extremes alone | A noiseless tone with a period of 24 samples has 8% there, and noise under one step has 100% |
 | A pile-up over the adjacent level | Two tones in 8 bits reach a ratio of only 2 to 3 at 1%. Hence the rule about a converter's levels |
 | Any width from 6 to 16 bits | A noiseless tone at half scale spans exactly 7 or 15 bits |
+| The share over the frame and its margins | A second tester (a model) found that a pulse in every third frame omitted all frames |
 | At least 16 distinct values | A tone that is overdriven threefold can have two |
 
 **What remains.** Software that filters or resamples after the converter leaves no pile-up. Its output is that of an unclipped converter with those products on the air.

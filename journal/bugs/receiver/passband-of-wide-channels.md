@@ -14,5 +14,6 @@
 | Its baseline over the remaining channels only | A `--dc-width` of 30% cut the passband's hump to under a quarter, so it passed as a signal in 10 of 40 frames |
 
 **Cost.** The threshold rises by 0.3 dB at 12.5 kHz and 2.4 MS/s, 1.5 dB at 50 kHz and 4 dB from 100 kHz, where a ripple is as narrow as a channel.
+That is of signal plus noise. A second tester (a model) measured the stated limit 7.8 dB higher with 100 kHz channels. A radio cannot tell a weaker carrier from a ripple.
 
 **Tests.** `test_passband_passes_no_channel_often`, `test_dc_width_costs_no_sensitivity`, `test_occupied_neighbours_do_not_mask_a_weak_channel`.

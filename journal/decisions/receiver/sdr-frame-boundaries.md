@@ -12,6 +12,10 @@ Only the last option was built. The others were rejected by calculation.
 | Three quarters, each segment in one frame | A burst at a boundary loses 3 dB, and a strong one is listed in an adjacent frame in which it is off |
 | **Three quarters, the boundary's segment in both frames, and the minimum with the same segments cut at the frame's ends** | Neither leakage. Nine transforms instead of one where a segment fills the frame |
 
+**Wrong guess.** I took the minimum for sufficient. A second tester (a model) put a burst 27 channels from a continuous carrier. The carrier's leakage spoiled the cut segments and the burst
+the whole ones, so 80 of 80 adjacent frames listed it. Now the bins that are strong in a segment within the frame are removed before the cut, which takes four more transforms. None does.
+`test_burst_beside_a_strong_carrier_stays_in_its_frame` covers it.
+
 `python -m benchmarks.sdr sensitivity --seed 11`, in dB, for a tone and as the map states it. The old figures are those of the manual of 1.0.0.
 
 | | Before | After |
@@ -31,6 +35,8 @@ I expected to lose sensitivity. The single window had wasted three quarters of t
 | 20 | 0.62; 0.52 | 0.93; 0.97 |
 | 200 | 3.5; 4.0 | 4.9; 5.3 |
 | 2,000 | 24; 32 | 46; 51 |
+
+With the carriers' removal, at a load of 80: 0.36 and 0.39, 1.5 and 1.6, 5.3 and 5.6, 46 and 50. Release 1.0.0 then took 0.08, 0.54, 3.8 and 28.
 
 **Other costs.** A stream's frame waits for half a segment, at most half a frame. A recording's first and last frame are not sent: without the adjacent samples,
 they would be blind or leak. A `--duty-cycle` below 1 keeps the old segments, and so does the `iq` scenario, whose frames are synthesized alone.

@@ -7,6 +7,7 @@ lies.
 Every sample of the frame has the same weight, so the segments at its ends reach into the adjacent
 frames. Those segments are transformed twice. Whole, they leak no power between channels. Cut at
 the frame's ends, they leak none between frames. A channel has the smaller of the two powers.
+A carrier that continues across the cut would leak into the second, so it is taken out before.
 See journal/decisions/receiver/sdr-projection.md and sdr-frame-boundaries.md.
 """
 
@@ -17,6 +18,7 @@ import numpy as np
 import scipy.fft
 import scipy.sparse
 from numpy.typing import NDArray
+from scipy.ndimage import maximum_filter1d
 
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
@@ -36,10 +38,11 @@ MIN_CHANNEL_COUNT = 16
 SEGMENTS_PER_BATCH = 4
 """SciPy's FFT computes this many transforms in one pass of vector instructions."""
 
-_INSIDE, _WHOLE, _CUT = range(3)
-"""The sums of powers: of the segments within the frame, and of the others in both forms."""
+MIN_CARRIER_RATIO = 30
+"""Over the median bin. The cut of a weaker carrier leaks less than the noise."""
 
 Powers = NDArray[np.float64]
+Bins = NDArray[np.complex64]
 
 
 class Spectrum(NamedTuple):
@@ -91,11 +94,19 @@ class Channelizer:
         window /= math.sqrt(size * (window @ window))
         self._window = np.repeat(window, 2).astype(np.float32)
         self._starts, self._is_sparse = starts, segment_count * size < frame_size
-        self._segments = _list_segments(starts, size, margin, margin + frame_size)
+        lows = np.maximum(margin - starts, 0)
+        highs = np.minimum(margin + frame_size - starts, size)
+        is_cut = highs - lows < size
+        self._cut_starts, self._cuts = starts[is_cut], np.column_stack([lows, highs])[is_cut]
+        # The third segment from each end shows what is on the air within the frame.
+        references = np.unique(starts[[2, -3]]) if margin else starts[:0]
+        self._reference_starts = references
+        self._inner_starts = np.setdiff1d(starts[~is_cut], references) if margin else starts
+        self._is_reference_inner = ~np.isin(references, self._cut_starts)
         energies = size * np.append(0, np.cumsum(window**2))
-        _, lows, highs, sums = self._segments.T
-        frame_weight = (energies[highs] - energies[lows])[sums != _WHOLE].sum()
-        self.frame_share: float = frame_weight / segment_count
+        shares = energies[highs] - energies[lows]
+        self._cut_shares = shares[is_cut]
+        self.frame_share: float = shares.mean()
         """The share of `Spectrum.powers` that is from the frame's own samples."""
         self._interval_size = round(tuning.sample_rate_hz / band.channel_width_hz)
 
@@ -138,17 +149,15 @@ class Channelizer:
         if components.dtype.kind != "f":
             low, high = np.iinfo(components.dtype).min, np.iinfo(components.dtype).max
             midpoint, full_scale = (low + high) / 2 if low == 0 else 0.0, (high - low + 1) / 2
-        sums = np.zeros((3, len(self._window) // 2))
-        batch = np.empty((min(SEGMENTS_PER_BATCH, len(self._segments)), len(self._window)), "f4")
-        for index in range(0, len(self._segments), len(batch)):
-            segments = self._segments[index : index + len(batch)]
-            rows = batch[: len(segments)]
-            _apply_window(components, segments, self._window, np.float32(midpoint), rows)
-            bins = scipy.fft.fft(rows.view(np.complex64), overwrite_x=True)
-            _add_powers(bins.view(np.float32), segments, sums)
-        sums /= len(self._starts) * full_scale**2
-        bin_powers = sums[_INSIDE] + sums[_WHOLE]
-        frame_halves = self._weights @ (sums[_INSIDE] + sums[_CUT])
+        inner = np.zeros(len(self._window) // 2)
+        for index in range(0, len(self._inner_starts), SEGMENTS_PER_BATCH):
+            starts = self._inner_starts[index : index + SEGMENTS_PER_BATCH]
+            _add_powers(self._transform_segments(components, starts, midpoint), inner)
+        whole, cut = inner, inner.copy()
+        if self.margin_count:
+            self._add_boundary_powers(components, midpoint, whole, cut)
+        scale = 1 / (len(self._starts) * full_scale**2)
+        bin_powers, frame_halves = scale * whole, scale * (self._weights @ cut)
         share, distortion_power = self._measure_clipping(components)
         return Spectrum(
             (self._weights @ bin_powers).reshape(2, -1),
@@ -158,26 +167,41 @@ class Channelizer:
             frame_halves.reshape(2, -1).sum(axis=0) / self.frame_share,
         )
 
+    def _transform_segments(
+        self, components: Components, starts: NDArray[np.int64], midpoint: float
+    ) -> Bins:
+        rows = np.empty((len(starts), len(self._window)), np.float32)
+        _apply_window(components, starts, self._window, np.float32(midpoint), rows)
+        return np.asarray(scipy.fft.fft(rows.view(np.complex64), overwrite_x=True))
+
+    def _add_boundary_powers(
+        self, components: Components, midpoint: float, whole: Powers, cut: Powers
+    ) -> None:
+        """Add the segments that are not `_inner_starts` to both sums."""
+        references = self._transform_segments(components, self._reference_starts, midpoint)
+        _add_powers(references[self._is_reference_inner], whole)
+        _add_powers(references[self._is_reference_inner], cut)
+        powers = abs(references).astype(np.float64) ** 2
+        is_strong = powers > MIN_CARRIER_RATIO * np.median(powers[:, :: 1 + len(whole) // 1000])
+        is_carrier = maximum_filter1d(is_strong, 2 * MAIN_LOBE_BINS + 1, mode="wrap")
+        bins = self._transform_segments(components, self._cut_starts, midpoint)
+        _add_powers(bins, whole)
+        for row, (low, _), share in zip(bins, self._cuts, self._cut_shares, strict=True):
+            carriers = np.flatnonzero(is_carrier[0 if low else -1])
+            cut[carriers] += share * abs(row[carriers].astype(complex)) ** 2
+            row[carriers] = 0
+        samples = scipy.fft.ifft(bins, overwrite_x=True)
+        for row, (low, high) in zip(samples, self._cuts, strict=True):
+            row[:low] = row[high:] = 0
+        _add_powers(scipy.fft.fft(samples, overwrite_x=True), cut)
+
     def _measure_clipping(self, components: Components) -> Clipping:
         if self._is_sparse:
             size = len(self._window)
             components = np.concatenate([components[2 * start :][:size] for start in self._starts])
             components.flags.writeable = False
-        return measure_clipping(components, self._interval_size)
-
-
-def _list_segments(
-    starts: NDArray[np.int64], size: int, frame_start: int, frame_end: int
-) -> NDArray[np.int64]:
-    """Return each transform's first sample, the range of its window that is used, and its sum."""
-    segments = []
-    for start in starts:
-        low, high = max(frame_start - start, 0), min(frame_end - start, size)
-        if high - low == size:
-            segments.append((start, 0, size, _INSIDE))
-        else:
-            segments += (start, 0, size, _WHOLE), (start, low, high, _CUT)
-    return np.array(segments, np.int64)
+        margin = 2 * self.margin_count  # Distortion there is cut off, like any other power.
+        return measure_clipping(components[margin : len(components) - margin], self._interval_size)
 
 
 def _choose_segment_size(band: Band, tuning: Tuning) -> int:
@@ -230,23 +254,21 @@ def _compute_gamma_shape(window: Powers, starts: NDArray[np.int64], bin_count: f
 @compile_cached(nogil=True)
 def _apply_window(
     components: Components,
-    segments: NDArray[np.int64],
+    starts: NDArray[np.int64],
     window: NDArray[np.float32],
     midpoint: np.float32,
     rows: NDArray[np.float32],
 ) -> None:
-    for row in range(len(segments)):
-        source, target = components[2 * segments[row, 0] :], rows[row]
+    for row in range(len(starts)):
+        source, target = components[2 * starts[row] :], rows[row]
         for index in range(len(window)):
             target[index] = (np.float32(source[index]) - midpoint) * window[index]
-        target[: 2 * segments[row, 1]] = 0
-        target[2 * segments[row, 2] :] = 0
 
 
 @compile_cached(nogil=True)
-def _add_powers(bins: NDArray[np.float32], segments: NDArray[np.int64], sums: Powers) -> None:
+def _add_powers(bins: Bins, powers: Powers) -> None:
     for row in range(len(bins)):
-        values, powers = bins[row], sums[segments[row, 3]]
+        values = bins[row].view(np.float32)
         for index in range(len(powers)):
             real, imaginary = np.float64(values[2 * index]), np.float64(values[2 * index + 1])
             powers[index] += real * real + imaginary * imaginary

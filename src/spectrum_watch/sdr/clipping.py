@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from spectrum_watch.recovery.kernel_cache import compile_cached
 from spectrum_watch.sdr.samples import Components
 
-MIN_CLIPPED_COUNT = 16
-"""Fewer in one frame are a broadband impulse, whose distortion is below its own power."""
+MIN_CLIPPED_COUNT, MIN_CLIPPED_SHARE = 16, 0.001
+"""Less than both is a broadband impulse, whose distortion is below its own power."""
 MIN_LEVEL_COUNT = 16
 """Noise of less than a converter's step piles up on a few levels without clipping."""
 MIN_PILE_UP_RATIO = 4
@@ -37,8 +37,9 @@ class Clipping(NamedTuple):
 def measure_clipping(components: Components, interval_size: int) -> Clipping:
     """`interval_size` is the number of samples in the reciprocal of a channel's width."""
     clipped_count, errors = 0, np.zeros(math.ceil(len(components) / 2 / interval_size))
+    min_count = min(MIN_CLIPPED_COUNT, MIN_CLIPPED_SHARE * len(components) / 2)
     for index, (low, high, count) in enumerate(_find_extremes(components).tolist()):
-        if count < MIN_CLIPPED_COUNT or not math.isfinite(high - low):
+        if count < min_count or not math.isfinite(high - low):
             continue
         values = components[index::2]
         for limit, overshoot in _find_limits(values, low, high):

@@ -7,6 +7,7 @@ proof. Between losses the minimum drifts by the error of the sample rate, which 
 every carrier's frequency. So no sample gets a time unless that drift is an oscillator's.
 """
 
+import bisect
 import itertools
 import math
 import statistics
@@ -20,8 +21,10 @@ DRIFT_WINDOW_COUNT = 16
 MAX_UNCONFIRMED_S = 2.0
 MAX_RATE_ERROR = 0.001
 MIN_TOLERANCE_S = 0.0005
-MIN_BLOCK_GAP_S = 0.0001
-"""Closer reads are parts of one block."""
+MIN_IDLE_SHARE = 0.2
+"""Of the time, between blocks. A block can arrive in many reads, as over a network."""
+JITTER_FACTOR = 10
+"""Times the lower quartile of the changes between windows' minima. A smaller step is jitter."""
 MAX_JITTER_S = 0.005
 """Of a window's minimum, times its number of blocks. It is not taken for a change of the rate."""
 RATE_INTERVAL_S = 2.0
@@ -49,9 +52,14 @@ class SampleClock:
         """The samples from `first_index` up to this one have a time."""
         self._sample_rate_hz = sample_rate_hz
         self._max_tolerance_s = self._tolerance_s = max_tolerance_s
-        """An SDR loses whole blocks, so this falls to half of the time between two."""
+        """An SDR loses whole blocks, so this is half of the gap between two, or the jitter."""
         self._window_start = self._read_time = math.nan
-        self._block_count, self._minimum = 0, _NO_READ
+        self._minimum = _NO_READ
+        self._previous_offset_s = math.inf
+        self._changes_s: deque[float] = deque(maxlen=DRIFT_WINDOW_COUNT)
+        self._read_gaps_s: list[float] = []
+        self._block_gaps_s: deque[float] = deque(maxlen=DRIFT_WINDOW_COUNT)
+        """That of each of the last windows. A stall of the reader lengthens one."""
         self._minima: deque[_Read] = deque(maxlen=DRIFT_WINDOW_COUNT)
         """Those of the last windows, since the last step between two of them."""
         self._interval_start = math.nan, math.nan
@@ -65,11 +73,11 @@ class SampleClock:
         """Note that the samples before `end_index` had arrived at the Unix time `now`."""
         position_s = end_index / self._sample_rate_hz
         read = _Read(now - position_s, position_s)
+        if now > self._read_time:
+            self._read_gaps_s.append(now - self._read_time)
         if not 0 <= now - self._window_start < WINDOW_S:
             self._close_window(now)
-        self._minimum = min(self._minimum, read)
-        is_new_block = not 0 <= now - self._read_time < MIN_BLOCK_GAP_S
-        self._block_count, self._read_time = max(self._block_count + is_new_block, 1), now
+        self._minimum, self._read_time = min(self._minimum, read), now
         if self.origin is not None and (
             read.offset_s < self.origin - self._max_tolerance_s
             or end_index - self.confirmed_index > MAX_UNCONFIRMED_S * self._sample_rate_hz
@@ -85,11 +93,17 @@ class SampleClock:
 
     def _close_window(self, now: float) -> None:
         """Two windows with the same minimum have no backlog, which would be draining."""
-        minimum, minima, block_count = self._minimum, self._minima, self._block_count
-        if (duration_s := now - self._window_start) > 0:
-            tolerance_s = max(duration_s / block_count / 2, MIN_TOLERANCE_S)
-            self._tolerance_s = min(self._tolerance_s, tolerance_s)
-        self._window_start, self._block_count, self._minimum = now, 0, _NO_READ
+        minimum, minima = self._minimum, self._minima
+        if self._read_gaps_s:
+            self._block_gaps_s.append(_find_block_gap(self._read_gaps_s))
+        if math.isfinite(change_s := abs(minimum.offset_s - self._previous_offset_s)):
+            self._changes_s.append(change_s)
+        self._previous_offset_s = minimum.offset_s
+        block_gap_s, changes_s = min(self._block_gaps_s, default=math.inf), sorted(self._changes_s)
+        scatter_s = changes_s[len(changes_s) // 4] if len(changes_s) >= 4 else 0
+        tolerance_s = max(block_gap_s / 2, JITTER_FACTOR * scatter_s, MIN_TOLERANCE_S)
+        self._tolerance_s = min(tolerance_s, self._max_tolerance_s)
+        self._window_start, self._read_gaps_s, self._minimum = now, [], _NO_READ
         if minima and abs(minimum.offset_s - minima[-1].offset_s) > self._tolerance_s:
             minima.clear()
         if minimum is not _NO_READ and not (minima and minimum.position_s == minima[-1].position_s):
@@ -99,9 +113,8 @@ class SampleClock:
         offsets_s, positions_s = zip(*minima, strict=True)
         drift = statistics.linear_regression(positions_s, offsets_s).slope
         excess_s = (abs(drift) - MAX_RATE_ERROR) * (positions_s[-1] - positions_s[0])
-        if excess_s > (
-            MIN_TOLERANCE_S + MAX_JITTER_S / block_count if self._confirmed_count else 0
-        ):
+        jitter_s = MIN_TOLERANCE_S + MAX_JITTER_S * min(block_gap_s / WINDOW_S, 1)
+        if excess_s > (jitter_s if self._confirmed_count else 0):
             self.origin = None
             return
         origin = min(offsets_s[-2:])
@@ -138,6 +151,12 @@ class SampleClock:
         self._interval_start = now, read.position_s
         self._interval_confirmed_count = self._confirmed_count
         minima.append(_NO_READ)
+
+
+def _find_block_gap(gaps_s: list[float]) -> float:
+    """Return the shortest of the longest gaps that together take `MIN_IDLE_SHARE` of the time."""
+    gaps_s, idle_s = sorted(gaps_s, reverse=True), MIN_IDLE_SHARE * sum(gaps_s)
+    return gaps_s[bisect.bisect_left(list(itertools.accumulate(gaps_s)), idle_s)]
 
 
 def _compute_rate_ratio(first: _Read, second: _Read) -> float:
