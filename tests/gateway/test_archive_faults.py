@@ -239,6 +239,24 @@ def test_truncate_uses_the_gateway_that_has_room_or_names_the_cause(
                 commands.truncate_log.__wrapped__(*arguments)
 
 
+def test_truncate_waits_for_an_index_that_is_catching_up(tmp_path, monkeypatch):
+    monkeypatch.setattr(commands, "NICENESS", 0)
+    with MockCluster(tmp_path) as mock:
+        create_log(mock)
+        start_gateway(mock, 0, None)
+        with Subscriber(mock.urls[:1], token=ADMIN_TOKEN) as subscriber:
+            open_response, failures = subscriber.open_response, ["catching up"] * 2
+
+            def fail_at_first(method, path, *arguments, **options):
+                if path in ("/v1/retention", "/v1/truncation") and failures:
+                    raise GatewayUnavailableError(failures.pop())
+                return open_response(method, path, *arguments, **options)
+
+            subscriber.open_response = fail_at_first
+            commands.truncate_log.__wrapped__(subscriber, CUT_FRAME, tmp_path / "maps")
+            assert subscriber.get_status().oldest_frame == CUT_FRAME
+
+
 def test_status_reports_overdue_maps_and_the_lock_that_delays_them(tmp_path):
     (tmp_path / "maps").mkdir()
     with MockCluster(tmp_path) as mock, (tmp_path / "maps/.lock").open("a") as lock:

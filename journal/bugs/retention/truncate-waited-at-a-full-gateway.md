@@ -8,4 +8,6 @@
 
 The first fix also ended a working snapshot of over 60 s after one transient failure, as a second tester showed: the problem lasted for the whole step. It now ends once an attempt gets further than the earlier ones.
 
+The command also failed after 2 s, with its order saved, while every index was catching up. It now waits for one before it orders.
+
 **Test.** `test_truncate_uses_the_gateway_that_has_room_or_names_the_cause`.

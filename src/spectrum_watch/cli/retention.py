@@ -69,6 +69,7 @@ def truncate_log(
     missing = range(target.find_end_frame(frames.start), frames.stop)
     segments = read_segments(partial(_fetch_segment, subscriber), missing)
     _follow_progress("Archiving frames", missing, target.add_segments(segments))
+    _wait_for_index(subscriber)
     _send_order(subscriber, target, frames)
     print(
         f"{archive} has frames {frames.start} to {frames[-1]}, and their removal is ordered. "
@@ -206,6 +207,18 @@ def _send_order(subscriber: Subscriber, archive: "Archive", frames: range) -> No
 
 def _iterate_states(subscriber: Subscriber) -> Iterator[api.Retention]:
     return subscriber.iterate_answers("/v1/retention", api.Retention)
+
+
+def _wait_for_index(subscriber: Subscriber) -> None:
+    """A gateway whose index is behind would save the order, but could not confirm it."""
+    deadline = time.monotonic() + SNAPSHOT_FAILURE_TIMEOUT_S
+    while True:
+        try:
+            next(_iterate_states(subscriber))
+            return
+        except GatewayUnavailableError:
+            if time.monotonic() >= deadline:
+                raise
 
 
 def _wait_for_snapshot(subscriber: Subscriber, frame: int) -> bool:
