@@ -134,6 +134,10 @@ def run_schedules(
         if not external_radios:
             history.outages = injector.list_outages()
             failures += _read_each_holder(testbed, history, end_frame)
+            with connect_subscriber(cluster, READ_TIMEOUT_S, cluster.get_api_urls()[:1]) as reader:
+                maps = reader.iterate_maps(frames.start, end_frame)
+                name = "re-read through the restarted gateway-0"
+                failures += _read_log(maps, history, name, end_frame)
     return Run(history, testbed.phases, failures)
 
 
