@@ -22,6 +22,7 @@
 
 ## Fusion
 
+- [Which recorded limits of detection can be fixed](decisions/fusion/remaining-detection-limits.md)
 - [Alternatives to the distributed design](decisions/fusion/alternatives.md)
 - [Answer bytes on distant links](decisions/fusion/answer-bytes.md)
 - [The constants of fusion in 0.9.0](decisions/fusion/constants-0.9.0.md)
@@ -47,6 +48,7 @@
 
 ## Gateway
 
+- [An answer's freshness is judged as of its request](decisions/gateway/final-answers.md)
 - [Storing and serving maps of 600 channels](decisions/gateway/dense-maps.md)
 - [The history index and alerts](decisions/gateway/gateway-index.md)
 - [Serving the stream beside heavy queries](decisions/gateway/gateway-stream.md)
@@ -54,6 +56,7 @@
 
 ## Map log
 
+- [Holders sign a record's redaction on request](decisions/map-log/redacted-evidence.md)
 - [A busy leader is not a failed leader](decisions/map-log/busy-leader.md)
 - [From `append` to the gateway](decisions/map-log/commit-latency.md)
 - [New nodes on a long log](decisions/map-log/new-nodes.md)
@@ -64,6 +67,7 @@
 
 ## Operations
 
+- [Nodes merge the versions of a setting, and gateways grant only what they know](decisions/operations/accumulating-revocations.md)
 - [Event counters start at 0 at the gateway](decisions/operations/event-counters-start-at-zero.md)
 - [Each node has its own counters](decisions/operations/fleet-counters.md)
 - [The cache of compiled kernels](decisions/operations/kernel-cache.md)
@@ -104,6 +108,7 @@
 
 ## Receiver
 
+- [Every sample has the same weight](decisions/receiver/sdr-frame-boundaries.md)
 - [The answer kernels: explicit vectors, no allocation](decisions/receiver/answer-kernels.md)
 - [Compiled links, and who gets the cores](decisions/receiver/compiled-links.md)
 - [A measurement takes any free slot (format version 3)](decisions/receiver/free-slots.md)
@@ -120,6 +125,7 @@
 
 ## Scheduling
 
+- [Waits end on evidence about the receivers](decisions/scheduling/evidence.md)
 - [The tail of live frames: a cutoff, fewer repeated iterations, and results that outlast a leader](decisions/scheduling/cutoff.md)
 - [Deadlines](decisions/scheduling/deadlines.md)
 - [A receiver's facts are kept per link](decisions/scheduling/facts-per-link.md)
