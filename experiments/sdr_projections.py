@@ -86,7 +86,7 @@ class PolyphaseChannelizer(Channelizer):
     """A critically sampled filter bank. Its sample rate must be a multiple of the channel width."""
 
     def __init__(self, band, tuning, duty_cycle):
-        super().__init__(band, tuning, duty_cycle, has_margins=False)
+        super().__init__(band, tuning, min(duty_cycle, 0.99))  # It needs no margins.
         self._size = size = round(tuning.sample_rate_hz / band.channel_width_hz)
         self._tap_count = min(8, self.sample_count // size)
         taps = firwin(self._tap_count * size, 1 / size, window=("kaiser", 9))

@@ -143,7 +143,7 @@ def test_passband_passes_no_channel_often(seed):
     assert counts.mean() < 0.02 * 40
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", [*range(60), 217])
 def test_overload_is_omitted_or_creates_no_channel(seed):
     random = Random(seed)
     radio, storage = draw_radio(random, is_shared=True), STORAGES[seed % len(STORAGES)]
@@ -227,4 +227,13 @@ def test_overload_of_an_adjacent_frame_spoils_nothing(storage, frame):
     samples = pulse + 0.05 * radio.create_tone(1000) + radio.create_noise(0.03)
     components, _ = storage.convert_samples(samples)
     assert radio.channelizer.measure_spectrum(components).clipping.share == 0
+    assert list(radio.detect_powers(components)) == [1000]
+
+
+@pytest.mark.xfail(strict=True, reason="docs/sdr.md#limits")
+def test_burst_adjacent_to_a_strong_carrier_stays_in_its_frame():
+    radio = Radio(2.4e6, 468.75, 10, is_shared=True)
+    unit = radio.get_noise_power(0.001) ** 0.5
+    samples = 300 * radio.create_tone(1000) + 300 * radio.create_tone(1001) * (radio.indices < 0)
+    components = (unit * samples + radio.create_noise(0.001)).view(np.float64)
     assert list(radio.detect_powers(components)) == [1000]

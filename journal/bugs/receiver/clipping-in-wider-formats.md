@@ -15,6 +15,6 @@ Clipping under the 1% at which a frame is omitted also made products, such as in
 | The share over the frame and its margins | A second tester (a model) found that a pulse in every third frame omitted all frames |
 | At least 16 distinct values | A tone that is overdriven threefold can have two |
 
-**What remains.** Software that filters or resamples after the converter leaves no pile-up. Its output is that of an unclipped converter with those products on the air.
+**No fix exists if software has filtered or resampled the converter's output.** That leaves no pile-up. The samples equal those of an unclipped converter with the products on the air, which must be listed.
 
 **Cost.** About 0.01 core at 2.4 MS/s. **Tests.** `test_overload_is_omitted_or_creates_no_channel`, `test_tone_or_noise_within_the_range_is_not_omitted`.

@@ -39,6 +39,6 @@ I expected to lose sensitivity. The single window had wasted three quarters of t
 With the carriers' removal, at a load of 80: 0.36 and 0.39, 1.5 and 1.6, 5.3 and 5.6, 46 and 50. Release 1.0.0 then took 0.08, 0.54, 3.8 and 28.
 
 **Other costs.** A stream's frame waits for half a segment, at most half a frame. A recording's first and last frame are not sent: without the adjacent samples,
-they would be blind or leak. A `--duty-cycle` below 1 keeps the old segments, and so does the `iq` scenario, whose frames are synthesized alone.
+they would be blind or leak. A `--duty-cycle` below 1 keeps the old segments. The `iq` scenario's radios pay the same cost.
 
 With 77 to 307 channels of 6.25 to 200 kHz and 32 to 800 receivers, a passband with 8 dB of tilt gave no false channel in 134 frames. Fading carriers 1 dB over the stated limit were listed in at least 98%.

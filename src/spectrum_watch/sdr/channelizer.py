@@ -66,22 +66,16 @@ class Spectrum(NamedTuple):
 class Channelizer:
     """Any thread may call it.
 
-    With a `duty_cycle` below 1, or without `has_margins`, the segments lie within the frame and
+    With a `duty_cycle` below 1, the segments lie within the frame and
     overlap by at most half, so some samples have almost no weight.
     """
 
     def __init__(
-        self,
-        band: Band,
-        tuning: Tuning,
-        duty_cycle: float = 1,
-        dc_width_hz: float = 0,
-        *,
-        has_margins: bool = True,
+        self, band: Band, tuning: Tuning, duty_cycle: float = 1, dc_width_hz: float = 0
     ) -> None:
         frame_size = tuning.count_frame_samples(band.frame_period_ms)
         size = _choose_segment_size(band, tuning)
-        if has_margins and duty_cycle == 1:
+        if duty_cycle == 1:
             margin, segment_count = size // 2, 1 + round(HOPS_PER_SEGMENT * frame_size / size)
         else:
             margin, segment_count = 0, 1 + round(2 * (frame_size - size) / size)

@@ -61,7 +61,7 @@ def _find_limits(values: Components, low: float, high: float) -> list[tuple[floa
     levels = np.flatnonzero(histogram)
     counts, distances = histogram[levels], levels / levels[-1] * (high - low)
     has_levels = levels[-1] >= MIN_LEVEL_COUNT * np.diff(levels).min()
-    is_full_range = has_levels and _is_converter_range(levels)
+    is_full_range = len(levels) >= MIN_LEVEL_COUNT and _is_converter_range(levels)
     if len(levels) == 2:  # Every value is clipped, unless these are adjacent levels.
         is_full_range = high - low > (2.0 ** (8 * values.itemsize) if is_integer else 2) / 128
     limits = []
@@ -76,12 +76,13 @@ def _find_limits(values: Components, low: float, high: float) -> list[tuple[floa
 
 
 def _is_converter_range(levels: NDArray[np.intp]) -> bool:
-    steps = np.diff(levels)
-    smallest = steps.min()
-    if smallest == 1 and levels[-1] * RESOLUTION == 1:  # The values are not quantized.
-        return False
-    step_count = levels[-1] / steps[steps < 1.5 * smallest].mean()
-    return round(step_count) in CONVERTER_STEP_COUNTS
+    """Return whether the levels lie on the steps of a converter whose limits are their extremes."""
+    for step_count in CONVERTER_STEP_COUNTS:
+        steps = levels * (step_count / levels[-1])
+        codes = np.round(steps)
+        if np.diff(codes).min() == 1 and abs(steps - codes).max() < 0.25:
+            return True
+    return False
 
 
 @compile_cached(nogil=True)

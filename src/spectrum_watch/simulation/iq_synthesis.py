@@ -124,11 +124,10 @@ class SdrArray:
                 OVERSAMPLING * width_hz, band.start_hz + width_hz * generator.uniform(0.48, 0.52)
             )
             defects = Defects(error_hz=generator.uniform(-0.1, 0.1) * band.channel_width_hz)
-            # Each frame is synthesized alone, and no carrier starts or ends within one.
-            channelizer = Channelizer(band, tuning, has_margins=False)
+            channelizer = Channelizer(band, tuning)
             self._front_ends.append(
                 (
-                    SyntheticSdr(band, tuning, defects),
+                    SyntheticSdr(band, tuning, defects, channelizer.margin_count),
                     channelizer,
                     Detector(band, channelizer, ROSTER_SIZE),
                     Projector(columns[:, row], int(generator.integers(2**63))),

@@ -33,8 +33,8 @@ from spectrum_watch.simulation.sources import ScenarioSource, Signals, Source
 BATCH_FRAME_COUNT = 5
 POLL_BATCH_INTERVAL = 5
 """Measurements and polls are batched, since only the first of a batch runs with cold caches."""
-IQ_RADIOS_PER_PROCESS = 2
-"""Each takes about 2 ms per frame, and a batch must not delay its first frame much."""
+IQ_RADIOS_PER_PROCESS = 1
+"""Each takes 5 to 8 ms per frame, and a batch must not delay its first frame much."""
 MAX_SLEEP_S = 0.1
 """Radios are polled during a longer wait."""
 ACKNOWLEDGEMENT_TIMEOUT_S = 5.0
