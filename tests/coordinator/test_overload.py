@@ -108,6 +108,30 @@ def test_frames_whose_tasks_are_dropped_close_and_are_recovered():
     assert [x.frame for record in cluster.observer.records for x in record.recovered] == [frame]
 
 
+def test_frame_that_receivers_hold_for_stopped_radios_closes_on_time():
+    cluster = create_cluster()
+    frame = cluster.current_frame + 2
+    for process in cluster.world.processes.values():
+        if process.node.role is Role.AGGREGATOR:
+            drop_tasks(process.machine, frame)
+    cluster.get_outcome = lambda _, key: Outcome.DELAYED if key > frame else Outcome.STORED
+    cluster.run_for(0.75)
+    assert cluster.observer.records[-1].end_frame > frame
+
+
+def test_pausing_receiver_does_not_make_a_distant_fleets_frames_old(monkeypatch):
+    cluster = create_cluster()
+    require_iterations(monkeypatch, 2)
+    cluster.delays_s = dict.fromkeys(range(RECEIVER_COUNT), 0.22)
+    cluster.run_for(8)
+    start_index = len(cluster.observer.records)
+    for delay_s, duration_s in 3 * [(math.inf, 1), (0.22, 0.5)]:
+        cluster.delays_s[7] = delay_s
+        cluster.run_for(duration_s)
+    latencies_s = map(cluster.get_latency_s, cluster.observer.records[start_index:])
+    assert max(latencies_s) < 0.8 + 2 * 0.22
+
+
 def drop_tasks(aggregator, frame):
     create_answer = aggregator._create_answer
 

@@ -136,9 +136,9 @@ def confirm_every_time(timer, original, current_round, confirmed_time, now):
     return original(timer, current_round, now, now)
 
 
-def ignore_pending_tasks(timer, original, current_job, *arguments):
-    current_job.is_timed_out = True
-    return original(timer, current_job, *arguments)
+def ignore_pending_tasks(timer, original, jobs, *arguments):
+    jobs[0].is_timed_out = True
+    return original(timer, jobs, *arguments)
 
 
 def open_whole_window(window, original, max_size):

@@ -35,6 +35,8 @@ A starved receiver mostly sleeps, because its aggregator is starved too. So its 
 | The window's signal from the requests' ages | A throttled fleet recovered at 0.4 instead of 2 times real time |
 | The outage timeout grows with the queueing | A step of 0.3 s in every path lengthened it to 5 s |
 | A fixed allowance for pacing in the queueing | Pacing's waits reach five ticks, so a paused receiver was suspected after 0.9 s. Aggregators now report the wait |
+| Any responsive receiver without an outcome keeps a frame open | Receivers hold the tasks just after a stopped radio's last frame, so a tester (a model) saw the first frame close after 1.5 to 2 s. Their health says so only after 1 s; their outcomes for the next frames do at once |
+| A quorum is slow from B, and a frame is old from 4 B, whatever the path | On links of 0.22 s, that tester saw one pausing receiver double the 90th percentile. Both limits now add the path |
 | The completion limit follows the present queueing | With starved uplinks, one idle second opened 350 frames behind their key frames. It follows the recent peak |
 
 ## Cost

@@ -1,8 +1,9 @@
 """What becomes of a job that lacks a quorum. No I/O."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from functools import reduce
+from itertools import takewhile
 from operator import or_
 
 from spectrum_watch.configuration import Configuration
@@ -113,10 +114,13 @@ class OutageTimer:
     def record_timeout(self, job: Job) -> None:
         self._timed_out |= job.roster.enabled & ~job.replies.holding & ~job.replies.lacking
 
-    def is_expired(self, job: Job, routing: Routing, health: FleetHealth, now: float) -> bool:
-        """Return whether the receivers, and no server or queue, keep `job` from its quorum."""
-        replies, delays, enabled = job.replies, routing.delays, job.roster.enabled & ~job.duplicates
-        unanswered = enabled & ~reduce(or_, replies.outcomes.values(), 0)
+    def is_expired(
+        self, jobs: Sequence[Job], routing: Routing, health: FleetHealth, now: float
+    ) -> bool:
+        """Return whether the receivers, and no server or queue, keep `jobs[0]` from its quorum."""
+        job, delays = jobs[0], routing.delays
+        replies, enabled = job.replies, job.roster.enabled & ~job.duplicates
+        unanswered = enabled & ~reduce(or_, replies.outcomes.values(), self._find_late_radios(jobs))
         answering = routing.linked & ~(routing.connected & delays.unresponsive)
         if not job.is_timed_out and job.is_quorum(replies.holding | unanswered & answering):
             return False
@@ -136,6 +140,16 @@ class OutageTimer:
             age_s = now + self._clock_offset_s - self._band.get_start_time(job.end_frame)
             waited_s = min(waited_s, age_s)
         return waited_s > timeout_s
+
+    def _find_late_radios(self, jobs: Sequence[Job]) -> int:
+        """Receivers hold tasks without an outcome within B/2 of their radios' newest frames.
+
+        So one whose radio is far behind a frame that soon after `jobs[0]` lacks that one too.
+        """
+        end_frame, late = jobs[0].frame + self._band.get_frame(self._budget_s / 2) + 3, 0
+        for job in takewhile(lambda job: job.frame < end_frame, jobs):
+            late |= job.replies.outcomes[Outcome.DELAYED] | job.replies.outcomes[Outcome.WAITING]
+        return late
 
     def limit_end_frame(self, end_frame: int, now: float) -> int:
         """Exclude the frames that have ended only by a clock that no radio has confirmed.

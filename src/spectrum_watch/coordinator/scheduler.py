@@ -272,7 +272,7 @@ class Scheduler:
             is_overdue
             and job is self._jobs[0]
             and routing.assignments
-            and self._outage_timer.is_expired(job, routing, self._health, now)
+            and self._outage_timer.is_expired(self._jobs, routing, self._health, now)
         ):
             self._expire_job(job, now)
 

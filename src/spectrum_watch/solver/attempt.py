@@ -128,7 +128,8 @@ class Attempt:
 
     def advance(self, now: float) -> float:
         """Act on the replies so far. Return the latest time for the next call."""
-        if self._wait is NORMAL and is_old_frame(now - self._ended_at, self._context.budget_s):
+        delay_s = now - self._ended_at - 2 * self._context.view.path_delay_s
+        if self._wait is NORMAL and is_old_frame(delay_s, self._context.budget_s):
             self._is_old, self._wait = True, None
         if not self.exchanges:
             self._ask_first_query(now)
@@ -253,7 +254,7 @@ class Attempt:
         assert exchange.quorum_at is not None
         context, silent = self._context, awaited & ~exchange.replies.outcomes[Outcome.IMMINENT]
         return not silent or (
-            exchange.quorum_at - exchange.asked_at <= context.budget_s
+            exchange.quorum_at - exchange.asked_at <= context.budget_s + context.view.path_delay_s
             and not silent & ~exchange.covered
             and context.deadline_budget.can_afford(silent.bit_count() / exchange.asked.bit_count())
         )
