@@ -102,6 +102,47 @@ def test_independent_entries_keep_the_plain_terms(family, shape):
         assert (structure.orthogonality, len(structure.profiles)) == (0, 0)
 
 
+def solve_frame(matrices, gains, noise=1.0):
+    """`gains` are the RMS amplitudes of the channels 5, 205, 405 and so on."""
+    generator, channels = np.random.default_rng(0), 5 + 200 * np.arange(np.shape(gains)[-1])
+    amplitudes = gains * generator.standard_normal((len(matrices), len(channels)))
+    frame = np.einsum("lmk,lk->lm", matrices[:, :, channels], amplitudes)
+    frame += noise * generator.standard_normal(frame.shape)
+    return Fleet(np.float32(matrices)).solve(np.float32(frame)).occupancy, tuple(channels.tolist())
+
+
+@pytest.mark.parametrize(("attenuation_db", "max_limit_db"), [(3, 10), (20, 14)])
+def test_healthy_band_is_ok_with_leaking_sub_bands(attenuation_db, max_limit_db):
+    is_passed = np.arange(64)[:, None] // 16 == np.arange(4096) // 1024
+    matrices = create_matrices(World(0, 48)) * np.where(is_passed, 1, 10 ** (-attenuation_db / 20))
+    matrices /= np.linalg.norm(matrices, axis=1, keepdims=True)
+    result, channels = solve_frame(matrices, np.geomspace(5, 10, 20))
+    assert (result.channels, result.saturated) == (channels, False)
+    assert result.detection_limit_db < max_limit_db
+
+
+def test_narrow_sub_band_with_more_noise_lists_no_idle_channel():
+    matrices = create_matrices(World(0, 48))
+    matrices[:, 16:, 1000:1032] = 0
+    result, channels = solve_frame(matrices, np.full(5, 30), np.where(np.arange(64) < 16, 5, 1))
+    assert result.channels == channels
+
+
+def test_few_filtered_receivers_leave_the_limit_known():
+    matrices = create_matrices(World(0, 48))
+    matrices[:5] = create_matrices(World(1, 5, "filtered"))
+    result, channels = solve_frame(matrices, np.full(20, 10))
+    assert (result.channels, result.saturated) == (channels, False)
+
+
+def test_noisy_radios_do_not_hide_deaf_ones():
+    matrices, noise = create_matrices(World(0, 48, channel_count=256)), np.full((48, 1), 3.0)
+    noise[:14] = 30
+    healthy_db = solve_frame(matrices, np.zeros(1), noise)[0].detection_limit_db
+    noise[-14:] = 1
+    assert solve_frame(matrices, np.zeros(1), noise)[0].detection_limit_db > healthy_db
+
+
 def hide_structure(monkeypatch):
     """New receivers answer as those of release 1.0.0 do: they find no structure."""
     plain = analyze_structure(prepare_matrix(create_matrices(World(0, 1))[0]))

@@ -25,9 +25,9 @@ def compute_dependence_code(
     dependence is the larger of two ratios that are at most 1 for a Gaussian matrix: the mean square
     of those correlations, and the variance of the sum of `_BLOCK_SIZE` adjacent terms. It is
     raised if `whitening` gives idle terms uneven means, since other receivers may share those.
-    Sub-bands and partners always count as strong dependence, and sparse columns as dependence.
+    Sub-bands and partners always count as strong dependence, and other structures as dependence.
     """
-    if len(structure.profiles) > 1 or len(structure.partner_rules):
+    if structure.has_sub_bands or len(structure.partner_rules):
         return MAX_COARSE_CODE
     channel_count, projection_count = columns.shape
     sample = np.arange(0, channel_count, -(-channel_count // _SAMPLE_COUNT))
@@ -38,7 +38,7 @@ def compute_dependence_code(
         blocks = columns[: block_count * _BLOCK_SIZE].reshape(block_count, _BLOCK_SIZE, -1)
         mean = float(np.mean((blocks @ blocks.mT) ** 2)) - 1 / projection_count
         dependence = max(dependence, _BLOCK_SIZE * mean)
-    if structure.concentration or (whitening is not None and _has_uneven_means(columns, whitening)):
+    if len(structure.profiles) or (whitening is not None and _has_uneven_means(columns, whitening)):
         dependence = max(dependence, _UNEVEN_DEPENDENCE)
     return round(min(dependence / _MAX_DEPENDENCE, 1) ** 0.5 * MAX_COARSE_CODE)
 

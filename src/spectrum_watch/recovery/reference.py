@@ -156,9 +156,7 @@ class Reference:
         self, pool: ThreadPoolExecutor, batch: NDArray[np.float32], included: NDArray[np.bool_]
     ) -> list[ReferenceResult]:
         contributor_counts = included.sum(axis=1).tolist()
-        sub_band_counts = included[:, [len(item.profiles) > 1 for item in self.structures]].sum(
-            axis=1
-        )
+        sub_band_counts = included[:, [item.has_sub_bands for item in self.structures]].sum(axis=1)
         group_size = -(-len(self.columns) // self.thread_count)
         groups = [
             _Residuals(

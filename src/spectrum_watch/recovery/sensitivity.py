@@ -30,6 +30,8 @@ _QUANTILE_COUNT = 16
 _DEAF_SIGMA, _MAX_DEAF_MARGIN_DB = 3.5, 12
 """A level is deaf if it is under the median by either. The upper half gives the deviation."""
 _SIGMA_PER_QUARTILE = 1.48
+_MAX_SPREAD_DB = 9
+"""A larger deviation comes from a minority of noisy radios, and says nothing about the others."""
 _MAX_SNR_DB = 64
 """The table of moments has one row per dB within this magnitude."""
 _BISECTION_COUNT = 17  # To 0.03 dB, over any range of levels.
@@ -79,6 +81,8 @@ def _solve_limit(
     ascending = codes[order]
     median, upper = ascending.item(len(codes) // 2), ascending.item(3 * len(codes) // 4)
     spread_db = _SIGMA_PER_QUARTILE * (upper - median) / LEVEL_CODES_PER_DB
+    if spread_db > _MAX_SPREAD_DB:
+        spread_db = 0.0
     chance_db = 10 * math.log10(math.e) * math.sqrt(2 / dimension)  # Between equal receivers.
     margin_db = min(_DEAF_SIGMA * max(spread_db, chance_db), _MAX_DEAF_MARGIN_DB)
     deaf_count = int(ascending.searchsorted(median - margin_db * LEVEL_CODES_PER_DB))

@@ -46,14 +46,20 @@ class Structure(NamedTuple):
     orthogonality: float
     """1 for orthogonal rows, and 0 for independent ones."""
     profiles: Floats
-    """[sub-band, row]: weights that sum to 1. A matrix without sub-bands has one profile if it is
-    sparse or has partners, and otherwise none: it is not *structured*."""
+    """[band, row]: the energies of a column in that band, which sum to 1. A matrix without bands
+    has one profile if it is sparse or has partners, and otherwise none: it is not *structured*."""
     bands: Integers
-    """Each row's sub-band. Empty if they overlap: each row is then equalized by itself."""
+    """Each row's band: a set of rows that are equalized together."""
+    band_weights: Floats
+    """[band, row]: averages over the band's rows."""
     band_energies: Floats
-    """By sub-band: a row's energy over all columns."""
+    """By band: a row's energy over all columns."""
     band_size: float
-    """The number of rows in the smallest sub-band."""
+    """The effective number of rows in the narrowest profile."""
+    has_sub_bands: bool
+    """Whether that is far under M."""
+    is_disjoint: bool
+    """Whether there are several bands, and no column uses two."""
     concentration: float
     """The mean sum of a column's fourth powers if the matrix is sparse, and otherwise 0."""
     partner_rules: Integers
@@ -94,13 +100,13 @@ def equalize_residual(
         for row in range(size):
             energies[row] += columns[fitted[index], row] ** 2
     for band in range(len(structure.profiles)):
-        profile = structure.profiles[band]
-        power = multiply_rows(squares, profile) if len(bands) else squares[band]
-        fraction = multiply_rows(energies, profile) / structure.band_energies[band]
+        weights = structure.band_weights[band]
+        power = multiply_rows(squares, weights)
+        fraction = multiply_rows(energies, weights) / structure.band_energies[band]
         gain = math.sqrt(compute_term_gain(structure.orthogonality, fraction))
         gains[band] = gain * invert_norm(size * power, floor)
     for row in range(size):
-        scratch[EQUALIZED_ROW, row] = residual[row] * gains[bands[row] if len(bands) else row]
+        scratch[EQUALIZED_ROW, row] = residual[row] * gains[bands[row]]
 
 
 @compile_leaf
@@ -193,7 +199,7 @@ def confirm_member(
     peak = 0
     for row in range(size):
         peak = row if abs(column[row]) > abs(column[peak]) else peak
-    profile = structure.profiles[structure.bands[peak] if len(structure.bands) else peak]
+    profile = structure.profiles[structure.bands[peak]]
     row_weight = multiply_rows(profile, profile)
     freedom = max(multiply_rows(scratch[FREEDOM_ROW], profile) + (1 - count) * row_weight, 0.0)
     equalize_residual(structure, columns, fitted, omitted, floor)
@@ -209,7 +215,7 @@ def confirm_member(
 
 @compile_inline
 def has_logarithmic_terms(structure: Structure) -> bool:
-    return len(structure.profiles) > 1 and len(structure.bands) > 0 and not structure.concentration
+    return structure.is_disjoint and not structure.concentration
 
 
 @register_jitable

@@ -45,8 +45,8 @@ from spectrum_watch.recovery.query import (
 )
 from spectrum_watch.recovery.statistics import DEPENDENT_COLUMN_ENERGY
 
-_SIGN_EFFICIENCY = 2 / math.pi
-"""Of a term whose rows are each equalized, which leaves only the residual's signs."""
+_EQUALIZING_COST = math.pi / 2 - 1
+"""In rows per band, if a column spans several. Bands of one row leave only the residual's signs."""
 
 
 @compile_leaf
@@ -173,7 +173,9 @@ def write_worst_channel(
     if not confirms:
         write_level(power, power <= min_power, output)
         return
-    efficiency = 1.0 if len(structure.bands) else _SIGN_EFFICIENCY
+    efficiency = size / (size + _EQUALIZING_COST * len(structure.profiles))
+    if structure.is_disjoint or len(structure.profiles) == 1:
+        efficiency = 1.0
     max_term = efficiency * (max_term - len(structure.partner_rules))
     # A sparse emitter widens its own term, and is lost where its rows are fitted.
     max_term /= math.sqrt(1 + (structure.concentration * max_term) ** 2 / (2 * size))
@@ -181,7 +183,7 @@ def write_worst_channel(
     share *= efficiency * structure.partner_share / measure_widening(structure, size)
     loss_db = int(0.75 - 10 * math.log10(max(share, 1e-9)))
     code = min(int(max(max_term + 0.25, 0.0)), SUB_BAND_BIT - 1) if loss_db <= MAX_LOSS_DB else 0
-    code += SUB_BAND_BIT * (len(structure.profiles) > 1) + LOSS_UNIT * min(loss_db, MAX_LOSS_DB)
+    code += SUB_BAND_BIT * structure.has_sub_bands + LOSS_UNIT * min(loss_db, MAX_LOSS_DB)
     code += LOGARITHMIC_BIT * has_logarithmic_terms(structure)
     output[0], output[1] = code & 255, MIN_SENSITIVITY_CODE + code >> 8
 
