@@ -137,8 +137,10 @@ def test_matcher_refuses_a_map_whose_sums_do_not_fit_its_contributors(matrices, 
     mask = np.ones((len(maps), RECEIVER_COUNT), np.bool_)
     assert matcher.flag_matches(maps, mask, checks_repetition=True) == [True] + 4 * [False]
     handovers = [item._replace(iteration_count=3) for item in maps]  # Their scores can be higher.
+    handovers.append(handovers[0]._replace(scores=np.multiply(item.scores, 2.5)))
+    mask = np.ones((len(handovers), RECEIVER_COUNT), np.bool_)
     flags = matcher.flag_matches(handovers, mask, checks_repetition=True)
-    assert flags == [True, False, False, False, True]
+    assert flags == [True, False, False, False, True, False]
 
 
 def test_matcher_refuses_a_covariance_map_of_a_sparse_band(matrices, stream):

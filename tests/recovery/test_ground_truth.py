@@ -1,5 +1,7 @@
 """Maps are judged against the emitters that were on. The reference shares the receivers' terms."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -126,6 +128,24 @@ def test_narrow_sub_band_with_more_noise_lists_no_idle_channel():
     matrices[:, 16:, 1000:1032] = 0
     result, channels = solve_frame(matrices, np.full(5, 30), np.where(np.arange(64) < 16, 5, 1))
     assert result.channels == channels
+
+
+@pytest.mark.parametrize(("filtered_count", "width", "power_db"), [(2048, 20, 40), (256, 10, 25)])
+def test_wide_carrier_behind_filters_has_no_wrong_channel(filtered_count, width, power_db):
+    world, generator = World(0, 48, channel_count=2048), np.random.default_rng(0)
+    matrices, filtered = (
+        create_matrices(world),
+        create_matrices(replace(world, matrix_family="filtered")),
+    )
+    matrices[:, :, :filtered_count] = filtered[:, :, :filtered_count]
+    fleet, occupied = Fleet(matrices), set(range(100, 100 + width))
+    for _ in range(6):
+        amplitudes = generator.normal(0, 10 ** (power_db / 20), (48, width))
+        frame = np.einsum("lmk,lk->lm", matrices[:, :, 100 : 100 + width], amplitudes)
+        result = fleet.solve(np.float32(frame + generator.standard_normal(frame.shape))).occupancy
+        assert set(result.channels) <= occupied
+        if not result.saturated and result.detection_limit_db <= power_db - 3:
+            assert len(result.channels) >= 0.9 * width
 
 
 def test_few_filtered_receivers_leave_the_limit_known():

@@ -16,9 +16,10 @@ _MIN_CORRELATION = 0.14
 _MIN_SIGMA = 6.5
 _SIGMA_PER_MEDIAN = 1.48
 _USUAL_RULES = (1, 1), (-1, 1), (2, 1), (-2, 1), (-1, -1), (0, -1)
-"""These also count if the correlation is strong but its sign varies."""
+"""These also count if the correlation is strong but its sign varies, or only a part of the band
+has it."""
 _MAX_CHANCE_SQUARE = 0.6
-_SAMPLE_COUNT = 64
+_PART_COUNT, _SAMPLE_COUNT = 16, 32
 
 
 class Partners(NamedTuple):
@@ -48,7 +49,7 @@ def find_partners(columns: Columns) -> Partners:
     channels = _sample_channels(channel_count)
     for offset, sign in _USUAL_RULES:
         others = centered[(offset + sign * channels) % channel_count]
-        square = float(np.median(np.vecdot(centered[channels], others) ** 2))
+        square = float(np.median(np.vecdot(centered[channels], others) ** 2, axis=1).max())
         if square > min(_MIN_SIGMA**2 / (2 * size), _MAX_CHANCE_SQUARE):
             means[int(sign < 0), offset] = math.sqrt(square)
     ranking = np.argsort(-means, axis=None, kind="stable")[:MAX_PARTNER_COUNT]
@@ -59,14 +60,19 @@ def find_partners(columns: Columns) -> Partners:
 
 
 def measure_partner_share(columns: Columns, rules: Integers) -> float:
-    """Return the energy that a typical unit column has outside the span of its partners."""
+    """Return the energy that a typical unit column has outside the span of its partners, in the
+    part of the band where that is least."""
     if not len(rules):
         return 1.0
-    channels = _sample_channels(len(columns))[:, None]
-    indices = np.hstack([(rules[:, 0] + rules[:, 1] * channels) % len(columns), channels])
+    channels = _sample_channels(len(columns))[..., None]
+    partners = (rules[:, 0] + rules[:, 1] * channels) % len(columns)
+    indices = np.concatenate([partners, channels], axis=-1)
     factors = np.linalg.qr(columns[indices].mT.astype(np.float64)).R
-    return float(np.median(factors[:, -1, -1] ** 2))
+    return float(np.median(factors[..., -1, -1] ** 2, axis=1).min())
 
 
 def _sample_channels(channel_count: int) -> Integers:
-    return np.arange(0, channel_count, -(-channel_count // _SAMPLE_COUNT))
+    """Return evenly spaced channels, with one row per part of the band."""
+    part_count = min(max(channel_count // _SAMPLE_COUNT, 1), _PART_COUNT)
+    channels = np.linspace(0, channel_count - 1, part_count * _SAMPLE_COUNT)
+    return channels.astype(np.int64).reshape(part_count, _SAMPLE_COUNT)

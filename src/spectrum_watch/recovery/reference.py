@@ -373,7 +373,7 @@ def _correlate_structured_members(
     compute_freedoms(structure, len(channels))
     for index, channel in enumerate(channels):
         copy_row(structure.scratch[CHANGE_ROW], changes[index])
-        cosines[index] = confirm_member(structure, columns, channel, channels, padded, floor)
+        cosines[index] = confirm_member(structure, columns, channel, channels, padded, floor)[0]
     return cosines
 
 

@@ -60,7 +60,7 @@ def analyze_structure(matrix: PreparedMatrix) -> Structure:
         band_size < _MAX_SUB_BAND_FRACTION * size, is_disjoint, concentration,
         rules, measure_partner_share(columns, rules), np.zeros(size, np.int64),
         np.zeros((size * bool(len(profiles)), pad_length(size))),
-        np.zeros((SCRATCH_ROW_COUNT, pad_length(size))),
+        np.zeros((SCRATCH_ROW_COUNT + size * bool(len(rules)), pad_length(size))),
     )  # fmt: skip
 
 

@@ -35,6 +35,8 @@ MAX_EQUAL_LEVEL_ERROR_DB = 1.0
 """Within this, the fleet's models are as good as the reference's, and scores are comparable."""
 MAX_SCORE_RATIO = 1.3
 """Between the sums of the strong channels' scores, in either direction."""
+MAX_HANDOVER_SCORE_RATIO = 2.0
+"""Of a handover's sum to the reference's. Up to 1.8 was measured."""
 _MAX_GROUP_SIZE = 32
 
 
@@ -123,8 +125,8 @@ class MapMatcher:
             is_strong = scores[listed] >= REQUIRED_SCORE_FACTOR * threshold
             totals = np.sum(item.scores, where=is_strong), scores[listed].sum(where=is_strong)
             # A handover's many steps raise its scores, and its level does not count on them.
-            is_high = totals[0] > MAX_SCORE_RATIO * totals[1] and not item.is_handover
-            if is_high or totals[1] > MAX_SCORE_RATIO * totals[0]:
+            max_ratio = MAX_HANDOVER_SCORE_RATIO if item.is_handover else MAX_SCORE_RATIO
+            if totals[0] > max_ratio * totals[1] or totals[1] > MAX_SCORE_RATIO * totals[0]:
                 return False
         # A map from young models states a higher level, and so a higher detection limit.
         required_score = REQUIRED_SCORE_FACTOR * threshold * 10 ** (max(deficit_db, 0) / 10)

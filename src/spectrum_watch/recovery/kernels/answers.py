@@ -185,10 +185,10 @@ def write_pursuit_answer(
                 write_other_terms(structure, columns, unordered, fit, depth, False, others)
             if reports & REPORT_MEMBERS:
                 confirms = reports & REPORT_SENSITIVITY != 0
-                write_worst_channel(structure, fit, depth, residual, floor, confirms, levels)
-                write_member_terms(
+                share = write_member_terms(
                     structure, columns, fit, depth, residual, floor, confirms, members
                 )
+                write_worst_channel(structure, depth, residual, floor, confirms, share, levels)
         else:
             if reports & REPORT_MEMBERS:
                 power = max(energy, floor) / (projection_count - depth)

@@ -8,7 +8,7 @@
   *equalized* to the same power in each. Such a term cannot exceed the sub-band's free dimensions,
   so disjoint sub-bands confirm their members by a *logarithmic* term, which can.
 - A column's *partners* are correlated with it. Its term uses the unit part outside the fitted ones.
-  A member is *confirmed* by its term with all partners fitted, which no partner's emitter raises.
+  A member is *confirmed* by its term with all of its chain's partners fitted.
 - A *sparse* column's term varies more if the residual lies in few rows. A confirming term is
   scaled to the null law's variance.
 
@@ -18,6 +18,7 @@ A *cosine* is the square root of a term over M. Vectors have the padded length.
 import math
 from typing import NamedTuple
 
+import numpy as np
 from numba.extending import register_jitable
 
 from spectrum_watch.recovery.kernels.algebra import (
@@ -38,8 +39,9 @@ _MAX_LOGARITHMIC_TERM = 16.0
 """Two columns of a small sub-band with ±1 entries can be equal by chance."""
 # The rows of `Structure.scratch`.
 EQUALIZED_ROW, CHANGE_ROW, FREEDOM_ROW, WEIGHT_ROW, SQUARE_ROW, ZERO_ROW = range(6)
-_OMITTED_ROW, _ENERGY_ROW, _GAIN_ROW, _PARTNER_ROW = range(6, 10)
-SCRATCH_ROW_COUNT = _PARTNER_ROW + MAX_PARTNER_COUNT + 1
+_OMITTED_ROW, _ENERGY_ROW, _GAIN_ROW, _CHAIN_ROW, _PARTNER_ROW = range(6, 11)
+SCRATCH_ROW_COUNT = _PARTNER_ROW + 1
+"""A matrix with partners needs M more."""
 
 
 class Structure(NamedTuple):
@@ -158,6 +160,23 @@ def compute_freedoms(structure: Structure, fitted_count: int) -> None:
 
 
 @compile_leaf
+def _list_chain(
+    structure: Structure, channel: int, fitted: Integers, channel_count: int, chain: Integers
+) -> int:
+    """List `channel` and the members that partners link to it in `chain`. Return their count."""
+    keep_loops_compact()
+    length, index = 1, 0
+    chain[0] = channel
+    while index < length:
+        for rule in range(len(structure.partner_rules)):
+            partner = get_partner(structure, rule, chain[index], channel_count)
+            if find_value(fitted, partner) >= 0 and find_value(chain[:length], partner) < 0:
+                chain[length], length = partner, length + 1
+        index += 1
+    return length
+
+
+@compile_leaf
 def confirm_member(
     structure: Structure,
     columns: Columns,
@@ -165,8 +184,9 @@ def confirm_member(
     fitted: Integers,
     residual: Floats,
     floor: float,
-) -> float:
-    """Return the cosine that confirms a fitted `channel`, after `compute_freedoms`.
+) -> tuple[float, float]:
+    """Return the cosine that confirms a fitted `channel`, after `compute_freedoms`, and the energy
+    that its column keeps in a chain of three or more members, or 1.
 
     CHANGE_ROW must hold what `residual` gains if the channel is left out.
     """
@@ -175,26 +195,27 @@ def confirm_member(
     change, omitted, units = scratch[CHANGE_ROW], scratch[_OMITTED_ROW], scratch[_PARTNER_ROW:]
     energy = product = multiply_rows(change, change)  # The latter is that with the measurement.
     if not energy:
-        return 0.0
+        return 0.0, 1.0
     copy_row(omitted, residual)
-    count = 0
-    for rule in range(len(structure.partner_rules)):  # Fit the other partners too.
-        partner, unit = get_partner(structure, rule, channel, len(columns)), units[count]
-        basis = structure.basis[: len(fitted)]
-        if find_value(fitted, partner) < 0:
+    count, rule_count, basis = 0, len(structure.partner_rules), structure.basis[: len(fitted)]
+    chain = scratch[_CHAIN_ROW].view(np.int64)
+    length = _list_chain(structure, channel, fitted, len(columns), chain)
+    for index in range(length * rule_count):  # Fit the chain's other partners too.
+        partner = get_partner(
+            structure, index % rule_count, chain[index // rule_count], len(columns)
+        )
+        if find_value(fitted, partner) < 0 and count < size:
+            unit = units[count]
             scale = _orthonormalize_column(columns[partner], basis, units[:count], unit)
             weight = multiply_rows(change, columns[partner])
             if not scale and weight**2 > DEPENDENT_COLUMN_ENERGY * energy:
-                return 0.0  # The partner can replace the channel.
-            weight *= scale
-            overlap = multiply_rows(unit, omitted)
+                return 0.0, 0.0  # The partner can replace the channel.
+            weight, overlap = scale * weight, multiply_rows(unit, omitted)
             add_scaled_row(change, -weight, unit)
             add_scaled_row(omitted, -overlap, unit)
-            energy, product, count = (
-                energy + weight**2,
-                product - weight * overlap,
-                count + (scale > 0),
-            )
+            energy, product = energy + weight**2, product - weight * overlap
+            count += scale > 0
+    chain_share = multiply_rows(change, column) ** 2 / energy if length > 2 else 1.0
     add_scaled_row(omitted, product / energy, change)
     peak = 0
     for row in range(size):
@@ -206,11 +227,15 @@ def confirm_member(
     if has_logarithmic_terms(structure):
         power = multiply_rows(scratch[SQUARE_ROW], profile)
         share = product**2 / energy * row_weight / power if size * power > floor else 0.0
-        return math.sqrt(compute_logarithmic_term(share, freedom / row_weight, size) / size)
+        return math.sqrt(
+            compute_logarithmic_term(share, freedom / row_weight, size) / size
+        ), chain_share
     term = size * multiply_rows(scratch[EQUALIZED_ROW], column) ** 2
     if len(structure.partner_rules):  # The partners leave less of the column than chance would.
         term = size * freedom * multiply_rows(scratch[EQUALIZED_ROW], change) ** 2 / energy
-    return math.sqrt(min(term, 1 + (term - 1) / measure_widening(structure, size)) / size)
+    return math.sqrt(
+        min(term, 1 + (term - 1) / measure_widening(structure, size)) / size
+    ), chain_share
 
 
 @compile_inline

@@ -102,11 +102,14 @@ def write_member_terms(
     floor: float,
     confirms: bool,
     output: Bytes,
-) -> None:
-    """Write the leave-one-out terms, after `write_worst_channel`."""
+) -> float:
+    """Write the leave-one-out terms, after `equalize_state`. Return the least share in a chain."""
     keep_loops_compact()
     fitted, weights = structure.fitted[:depth], structure.scratch[WEIGHT_ROW, :depth]
-    change = structure.scratch[CHANGE_ROW]
+    change, zeros, min_share = structure.scratch[CHANGE_ROW], structure.scratch[ZERO_ROW], 1.0
+    for index in range(depth):
+        subtract_members(fit, fit.inverse[index, :depth], zeros, structure.basis[index])
+    compute_freedoms(structure, depth)
     for index in range(depth):
         # A member's part outside the others' span is its row of the inverse Gram matrix.
         is_spanned = _is_spanned(fit, depth, index)
@@ -115,14 +118,18 @@ def write_member_terms(
             weights[other] = 0.0
         for row in range(index, depth):
             add_scaled_row(weights, -scale * fit.inverse[row, index], fit.inverse[row, : row + 1])
-        subtract_members(fit, weights, structure.scratch[ZERO_ROW], change)
+        subtract_members(fit, weights, zeros, change)
         if confirms:
-            cosine = confirm_member(structure, columns, fitted[index], fitted, residual, floor)
+            channel = fitted[index]
+            cosine, share = confirm_member(structure, columns, channel, fitted, residual, floor)
+            min_share = min(min_share, share)
         else:
             add_scaled_row(change, 1.0, residual)
             equalize_residual(structure, columns, fitted, change, floor)
             cosine = correlate_channel(structure, columns, fitted[index], fitted)
         output[index] = encode_term(cosine, MAX_COARSE_CODE)
+    equalize_residual(structure, columns, fitted, residual, floor)
+    return min_share
 
 
 @compile_leaf
@@ -141,14 +148,14 @@ def _is_spanned(fit: Fit, depth: int, index: int) -> bool:
 @compile_leaf
 def write_worst_channel(
     structure: Structure,
-    fit: Fit,
     depth: int,
     residual: Floats,
     floor: float,
     confirms: bool,
+    chain_share: float,
     output: Bytes,
 ) -> None:
-    """Write the level of the noisiest sub-band, after `equalize_state`, and set the `basis`.
+    """Write the level of the noisiest sub-band, after `write_member_terms`.
 
     If the state `confirms` its members, write instead the least share of an emitter's power that
     a term shows, and the least maximum of a term.
@@ -156,9 +163,6 @@ def write_worst_channel(
     keep_loops_compact()
     scratch, size = structure.scratch, structure.profiles.shape[1]
     freedoms, squares = scratch[FREEDOM_ROW], scratch[SQUARE_ROW]
-    for index in range(depth):
-        subtract_members(fit, fit.inverse[index, :depth], scratch[ZERO_ROW], structure.basis[index])
-    compute_freedoms(structure, depth)
     for row in range(size):
         squares[row] = residual[row] ** 2
     min_power = floor / (size - depth)
@@ -177,6 +181,9 @@ def write_worst_channel(
     if structure.is_disjoint or len(structure.profiles) == 1:
         efficiency = 1.0
     max_term = efficiency * (max_term - len(structure.partner_rules))
+    # A chain leaves less of a column than its own partners do, for which selecting terms allow.
+    ratio = min(chain_share / max(share * structure.partner_share, 1e-9), 1.0)
+    max_term, efficiency = max_term * ratio, efficiency * ratio
     # A sparse emitter widens its own term, and is lost where its rows are fitted.
     max_term /= math.sqrt(1 + (structure.concentration * max_term) ** 2 / (2 * size))
     max_term *= 1 - structure.concentration * (1 - share)
