@@ -10,6 +10,9 @@ minority barely changes. The quietest sixth of the others count as no better tha
 **Options.** A floor at the lower quartile made the limit 2.3 dB too high with noise figures of ±6 dB, and one at a fifth 2.1 dB. A least margin of 3 dB made healthy receivers of an
 8-receiver fleet deaf by chance, which moved its limit by 1.5 dB between frames. The least margin now follows from the residual's dimension.
 
+A second tester (a model) then hid 14 deaf radios behind 14 noisy ones, which put the upper quartile 20 dB up and the margin at 12 dB. A deviation over 9 dB is now ignored.
+Noisy radios that are only 5 to 10 dB up can still widen the margin.
+
 **Cost.** A fleet whose best receivers are really far quieter than its median gets a limit that is too high. In a quiet band a deaf radio's level is a healthy one's, so the limit is too low by the deaf share there.
 
 **Test.** `test_emitter_above_the_limit_is_listed` in `tests/recovery/test_ground_truth.py`.

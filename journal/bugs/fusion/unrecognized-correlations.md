@@ -4,7 +4,7 @@
 
 **Cause.** A receiver finds partners only by a rule `offset ± n`, which sums over all columns. One pair's correlation stands out from chance only above about 0.7, a sparse
 matrix has such pairs without sharing them, and comparing all pairs takes N² M operations. Only the fleet can see that a pair is shared, and inner products do not leave a receiver.
-Leaking or overlapping sub-bands with rotated rows are not recognized either.
+Leaking or overlapping sub-bands with rotated rows are not recognized either, nor are weaker filters in only a part of the band.
 
 **Not fixed.** For the same reasons such a matrix cannot be refused at its receiver. If the sketches show the correlation, the map's limit is unknown and it is `saturated`.
 

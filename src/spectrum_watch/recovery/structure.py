@@ -120,7 +120,7 @@ def _select_uneven_columns(columns: Columns, squares: Columns) -> Columns:
         return columns
     others = np.flatnonzero(~is_uneven)
     sample = others[:: max(len(others) // int(is_uneven.sum()), 1)]
-    return columns[np.concatenate([np.flatnonzero(is_uneven), sample])]
+    return columns.take(np.concatenate([np.flatnonzero(is_uneven), sample]), axis=0)
 
 
 def _find_overlapping_bands(columns: Columns, redundancy: float) -> tuple[Floats, Integers] | None:
