@@ -224,7 +224,10 @@ def test_terminates_whatever_the_sums_contain(band, max_term):
         assert len(occupancy.channels) <= band.shape.max_support_size
         assert np.isfinite([*occupancy.scores, occupancy.residual_level_db]).all()
         limit_db = occupancy.detection_limit_db
-        assert occupancy.saturated if limit_db is None else abs(10 * limit_db) < LIMIT_BOUND
+        if limit_db is None:  # Only such terms fill a map, and exceed what a new channel can reach.
+            assert max_term == 32 and occupancy.saturated
+        else:
+            assert abs(10 * limit_db) < LIMIT_BOUND
         assert 0 <= occupancy.estimate_change_probability(5) <= 1
 
 

@@ -19,6 +19,15 @@ from spectrum_watch.recovery import planner, pursuit
 from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.recovery.structure import analyze_structure
 
+HEALTHY = {
+    "carrier_count": 1,
+    "carrier_db": (35, 35),
+    "shadowing_db": 0,
+    "deaf_fraction": 0,
+    "noisy_fraction": 0,
+    "sub_band_noise_db": 0,
+    "has_impulses": False,
+}
 FOUR_SUB_BANDS = World(1, 120, "sub-band", channel_count=512)
 
 
@@ -30,6 +39,10 @@ def test_random_worlds_list_no_idle_channel_and_state_true_limits(family):
     total = add_verdicts([judge_maps(item, 3) for item in worlds])
     assert total.idle_count == 0
     assert total.missed_count <= 0.1 * total.probe_count
+    healthy = judge_maps(replace(worlds[0], **HEALTHY), 4)  # Saturated or empty maps would pass.
+    assert healthy.resolved_count >= 0.75 * healthy.frame_count
+    assert healthy.listed_count == healthy.occupied_count
+    assert healthy.missed_count == 0 < healthy.probe_count
 
 
 @pytest.mark.parametrize(
@@ -146,6 +159,42 @@ def test_wide_carrier_behind_filters_has_no_wrong_channel(filtered_count, width,
         assert set(result.channels) <= occupied
         if not result.saturated and result.detection_limit_db <= power_db - 3:
             assert len(result.channels) >= 0.9 * width
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/decisions/fusion/structured-matrices.md"
+)
+def test_isolated_carriers_behind_filters_are_listed_as_with_uncorrected_terms():
+    matrices = create_matrices(World(0, 100, "filtered"))
+    result, channels = solve_frame(matrices, np.geomspace(3.2, 32, 20))
+    assert result.channels == channels
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/fusion/unrecognized-correlations.md"
+)
+def test_rotated_leaking_sub_bands_list_no_idle_channel():
+    world, generator = (
+        World(1, 120, "leaking-sub-band", channel_count=512),
+        np.random.default_rng(0),
+    )
+    rotations = np.linalg.qr(generator.standard_normal((120, 64, 64))).Q
+    noise = generator.standard_normal((120, 64, 1))
+    noise[:, ::4] *= 3
+    fleet = Fleet(np.float32(rotations @ create_matrices(world)))
+    assert not fleet.solve(np.float32(rotations @ noise)[..., 0]).occupancy.channels
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/fusion/deaf-radios-lowered-the-limit.md",
+)
+def test_deaf_radios_in_a_quiet_band_raise_the_limit():
+    matrices = create_matrices(World(0, 200, channel_count=256))
+    limit_db = solve_frame(matrices, np.zeros(1))[0].detection_limit_db
+    gains = (np.arange(200)[:, None] >= 90) * 10 ** (limit_db / 20)
+    assert solve_frame(matrices, gains)[0].channels == (5,)
 
 
 def test_few_filtered_receivers_leave_the_limit_known():

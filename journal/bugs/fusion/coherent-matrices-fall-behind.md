@@ -39,5 +39,5 @@ Scanning the path in the second query also when up to three channels are new gai
 under 10%. One scan per step remains the floor. A single report of each channel's largest term over the states was rejected by calculation: its idle mean is about the early states' winning term.
 
 **Test.** `test_iteration_count_fits_a_frame_period` in `tests/recovery/test_coherent_matrices.py` counts
-iterations with sub-band matrices, where 10 fit a frame period. It took about 20, and passes since [equalized terms](sub-bands-listed-idle-channels.md) select no idle channels.
+iterations with sub-band matrices, where 10 fit a frame period. It took about 20, and passes since [equalized terms](sub-bands-listed-idle-channels.md) select no idle channels, but also fewer of its marginal ones.
 Sparse matrices in a full band still take dozens.

@@ -16,3 +16,4 @@ Noisy radios that are only 5 to 10 dB up can still widen the margin.
 **Cost.** A fleet whose best receivers are really far quieter than its median gets a limit that is too high. In a quiet band a deaf radio's level is a healthy one's, so the limit is too low by the deaf share there.
 
 **Test.** `test_emitter_above_the_limit_is_listed` in `tests/recovery/test_ground_truth.py`.
+`test_deaf_radios_in_a_quiet_band_raise_the_limit` is expected to fail.

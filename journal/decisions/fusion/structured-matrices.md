@@ -31,6 +31,9 @@ partners, but at 32 × 64 it amplified the noise in just the directions that tel
 
 - `structured` and `demodulator` answers are 7 to 12% larger, since dependent terms get the repeated states.
 - Behind filters that correlate by 0.67, a frame takes about 1.5 ms of a receiver instead of 0.1, and 6 of 20 carriers at 10 to 30 dB fall under the limit. At M = 256 with 150 channels, a repeated state took up to 15 ms.
+- An independent review (a model) measured the loss of sensitivity. Behind filters, 141 of 200 emitters are listed instead of all, and the limit is 16 dB instead of 5. With sub-bands it is 13 dB instead of 4.6.
+  `test_iteration_count_fits_a_frame_period` now passes partly because it lists 35 of 160 channels instead of 107. The old limits were false, but those listings were right.
+  `test_isolated_carriers_behind_filters_are_listed_as_with_uncorrected_terms` is expected to fail. A wide carrier behind filters costs a receiver up to 40 times the CPU time.
 - The receiver's kernel compiles in 16 s instead of 9, and a restart prepares its matrix in 15 ms instead of 4.
 
 **Result.** 2,160 worlds, run before the changes for chains and clustered rows. Most sub-band worlds have a noisy sub-band, which makes a map `saturated`. "Carriers listed" includes those under the limit.

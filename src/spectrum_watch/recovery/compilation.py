@@ -30,20 +30,24 @@ def compile_fusion_kernels() -> None:
     from spectrum_watch.recovery.iteration import Iteration
     from spectrum_watch.recovery.kernels.terms import list_decisive_terms
     from spectrum_watch.recovery.planner import Policy, plan_query
+    from spectrum_watch.recovery.search import choose_width
     from spectrum_watch.recovery.verifier import verify_frame
 
     iterations = [Iteration(_QUERY, _sum_one_answer(_QUERY))]
     plan_query(_SHAPE, iterations, Policy(1, is_round_trip_costly=False))
+    choose_width(_SHAPE, 1, 1000.0)
     verify_frame(_SHAPE, iterations)
     calibrate_evidence(_SHAPE, iterations[0])
     list_decisive_terms(iterations[0].decode_evidence(_SHAPE).table, 1.0)
     # This query measures every channel, so it ends the frame.
     query = create_elimination_query(_SHAPE, Progress(1), list(range(_SHAPE.channel_count)))
-    verify_frame(_SHAPE, [Iteration(query, _sum_one_answer(query))])
+    if not verify_frame(_SHAPE, [Iteration(query, _sum_one_answer(query))]):
+        raise AssertionError("the warm-up frame has no result, so its kernels were not loaded")
 
 
 def _answer_query(query: bytes) -> bytes:
-    pursuit = LocalPursuit(np.tile(np.eye(8, dtype=np.float32), 2))
+    # A matrix with a structure would need more queries before the frame ends.
+    pursuit = LocalPursuit(np.sin(np.arange(128, dtype=np.float32) ** 3).reshape(8, 16))
     return pursuit.answer_query(query, np.ones(8, "<f4").tobytes())
 
 
