@@ -22,6 +22,7 @@
 
 ## Fusion
 
+- [Receivers correct their terms for the structure of their matrices](decisions/fusion/structured-matrices.md)
 - [Which recorded limits of detection can be fixed](decisions/fusion/remaining-detection-limits.md)
 - [Alternatives to the distributed design](decisions/fusion/alternatives.md)
 - [Answer bytes on distant links](decisions/fusion/answer-bytes.md)
