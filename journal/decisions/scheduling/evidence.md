@@ -56,5 +56,6 @@ Two of the three `co-sited` runs have a higher p99, and tests shared the cores w
 
 ## Limits
 
-- At the edge of an overload on lossy links, maps that are still on time can omit more than 1.5%: a link with a retransmission and a queue is suspect beside prompt peers. One simulated seed had 96.8%, with a match of 97.8%.
+- At the edge of an overload on lossy links, maps that are still on time can omit more than 1.5%: a link with a retransmission and a queue is suspect beside prompt peers. With half of the receivers' CPU time, 5 of 21 simulated seeds of 16 receivers failed the check; the two that I read had 95.1 and 97.2%, with matches of 97.4 and 98.6%.
+  Verifying a blocked frame again with its suspects helped late maps only. Awaiting suspects would let a slow minority delay every map. `tests/simulator/test_edge_of_overload.py` is an expected failure.
 - The mismatch estimate assumes that a missing receiver is an average one. It was not recalibrated for local emitters; the deadline budget now bounds what it can miss.
