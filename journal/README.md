@@ -146,6 +146,7 @@
 
 ## Testing
 
+- [Review of the checks and promises that 1.1.0 changed](decisions/testing/changed-checks-1.1.0.md)
 - [A cheaper benchmark harness](decisions/testing/benchmark-harness.md)
 - [Are the changed checks as strict as the promises?](decisions/testing/changed-checks.md)
 - [How strict the fault checks are](decisions/testing/fault-checks.md)
