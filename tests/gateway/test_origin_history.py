@@ -5,6 +5,7 @@ import json
 import pytest
 
 from spectrum_watch import api
+from spectrum_watch.gateway.history import alerts
 from spectrum_watch.gateway.history.changes import encode_attachment
 from spectrum_watch.gateway.history.incidents import find_incident
 from spectrum_watch.gateway.history.levels import read_origin
@@ -19,6 +20,7 @@ from tests.gateway.test_snapshots import (
     check_answers,
     create_truncated_reader,
     truncate_log,
+    update_index,
 )
 
 
@@ -112,3 +114,21 @@ def test_sighting_that_no_report_follows_holds_back_only_one_cut(tmp_path, field
     assert start_frame > frame - 2500
     add_carrier_window(log)
     check_answers(log, reader, frame, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "is_truncated",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_carrier_without_reports_has_one_area_alert(tmp_path, is_truncated):
+    log = create_log(LOCAL)
+    add_carrier_window(log)
+    reader = create_truncated_reader(log, tmp_path)
+    for _ in range(4000):
+        log.append([5])
+    if is_truncated:
+        truncate_log(log, reader, log.end_frame - 100)
+    frame = log.end_frame
+    add_carrier_window(log)
+    page = alerts.read_alerts(update_index(reader), range(frame, log.end_frame), None, 10)
+    assert json.loads(page)["alerts"] == []
