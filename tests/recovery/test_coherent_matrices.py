@@ -102,6 +102,9 @@ def test_iteration_count_fits_a_frame_period():
         near_count=20, hop_period=1,
     )  # fmt: skip
     assert compare_world(world, 8).mean_iteration_count <= 10
+    matrices = create_matrices(world)
+    solutions = Fleet(matrices).solve_stream(create_frames(world, matrices, 8)[0])
+    assert sum(len(item.occupancy.channels) for item in solutions) >= 30  # Empty maps are fast.
 
 
 @pytest.mark.parametrize("family", ["filtered", "sparse"])
