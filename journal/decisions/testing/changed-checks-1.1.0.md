@@ -1,7 +1,7 @@
 # Review of the checks and promises that 1.1.0 changed
 
 The reviewer is a model that wrote none of the changes. It read every modified test, the simulator, the fault suite, the matcher, the reference and
-the documents from 9fef1c9 to 64cf9b7. It ran the experiments whose figures are below, and neither the fault suite nor the full CI.
+the documents from 9fef1c9 to 485ac3a. It ran the experiments whose figures are below, and neither the fault suite nor the full CI.
 No test file was deleted, no passing test became an expected failure, and no existing fault schedule or simulator mode has another limit, timing or seed.
 
 | Check | Change | Verdict |
