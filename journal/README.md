@@ -84,6 +84,7 @@
 
 ## Performance
 
+- [What the fixes of 1.1.0 cost at 800 receivers](decisions/performance/cost-of-1.1.0.md)
 - [Baseline](decisions/performance/baseline.md)
 - [What the cheaper frame gained at 800 receivers](decisions/performance/cost-of-a-frame.md)
 - [Early measurements of the map log, the streams and the levels](decisions/performance/early-measurements.md)

@@ -52,7 +52,7 @@ A starved receiver mostly sleeps, because its aggregator is starved too. So its 
 | `co-sited`, 2 | 2,423; 1,533 | 4,057; 5,369 | 99.6; 99.9 | 96.7; 100 |
 | `co-sited`, 3 | 2,183; 3,232 | 4,436; 6,646 | 99.2; 100 | 95.7; 99.7 |
 
-Two of the three `co-sited` runs have a higher p99, and tests shared the cores with the last pair. Other changes since 1.0.0 are in these figures too. 800 receivers were not measured for this entry.
+Two of the three `co-sited` runs have a higher p99, and tests shared the cores with the last pair. Other changes since 1.0.0 are in these figures too. [800 receivers](../performance/cost-of-1.1.0.md) were measured separately.
 
 ## Limits
 
