@@ -161,7 +161,7 @@ class Coordinator(StateMachine):
         return self._deadline
 
     def get_peer_round_trip_s(self) -> float:
-        return self._routing.silence.usual_delay_s
+        return self._routing.silence.get_usual_round_trip_s()
 
     def _handle_segment(self, holder: NodeId, segment: Segment, now: float) -> None:
         self._saved_roster.handle_segment(holder, segment, now)

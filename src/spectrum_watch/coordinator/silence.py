@@ -20,23 +20,29 @@ class SilenceDetector:
         self._unanswered_since: dict[int, float] = {}
         self._peaks_s: dict[int, float] = {}
         """Each peer's longest recent delay, which decays."""
+        self._round_trips_s: dict[int, float] = {}
+        """The same of its answers only. A silence is no evidence that an answer will come."""
         self._late_at: dict[int, float] = {}
         """When each peer's delay last exceeded `min_timeout_s`."""
-        self._judged_at = self.usual_delay_s = 0.0
+        self._judged_at = 0.0
         self.responsive: frozenset[int] = frozenset()
         """The peers that have answered, and have not been silent since."""
 
     def add_peer(self, peer: int) -> None:
         self._unanswered_since[peer], self._peaks_s[peer] = math.inf, 0.0
-        self._late_at[peer] = -math.inf
+        self._late_at[peer], self._round_trips_s[peer] = -math.inf, 0.0
 
     def remove_peer(self, peer: int) -> None:
         del self._unanswered_since[peer], self._peaks_s[peer], self._late_at[peer]
+        del self._round_trips_s[peer]
         self.responsive -= {peer}
 
     def record_answer(self, peer: int, now: float) -> None:
         """Any message counts, since the answer to a poll may queue behind others."""
         self._record_delay(peer, now)
+        if peer in self.responsive:
+            delay_s = now - self._unanswered_since[peer]
+            self._round_trips_s[peer] = max(self._round_trips_s[peer], delay_s)
         self._unanswered_since[peer] = math.inf
         if peer not in self.responsive:
             self.responsive |= {peer}
@@ -49,6 +55,9 @@ class SilenceDetector:
         """Delays under a quarter of the timeout are noise, and count as equal."""
         return max(self._peaks_s[peer], self.min_timeout_s / 4)
 
+    def get_usual_round_trip_s(self) -> float:
+        return median_low(self._round_trips_s.values() or [0.0])
+
     def judge_peers(self, now: float, queueing_s: float = 0.0) -> None:
         """Call after the peers' messages have been read.
 
@@ -59,9 +68,10 @@ class SilenceDetector:
         decay, self._judged_at = math.exp((self._judged_at - now) / PEAK_DECAY_S), now
         for peer in self._peaks_s:
             self._peaks_s[peer] *= decay
+            self._round_trips_s[peer] *= decay
             self._record_delay(peer, now)
-        self.usual_delay_s = median_low(self._peaks_s.values() or [0.0])
-        self.timeout_s = self.min_timeout_s + PEER_DELAY_FACTOR * self.usual_delay_s
+        usual_s = median_low(self._peaks_s.values() or [0.0])
+        self.timeout_s = self.min_timeout_s + PEER_DELAY_FACTOR * usual_s
         max_timeout_s = MAX_TIMEOUT_FACTOR * self.min_timeout_s
         if any(self._late_at[peer] < now - max_timeout_s for peer in self.responsive):
             self.timeout_s = min(self.timeout_s, max_timeout_s)
