@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from numba import njit
 
+from spectrum_watch.recovery.kernels.fit import compute_fit_size, compute_gram, create_fit
 from spectrum_watch.recovery.kernels.proposals import compute_scan_size, write_proposals
 from spectrum_watch.recovery.kernels.simd import add_nibble_products, load_vector, store_vector
 from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
@@ -47,6 +48,22 @@ def test_bounds_check_covers_every_lane(index):
     copy_lanes(np.zeros(16), 8)
     with pytest.raises(IndexError):
         copy_lanes(np.zeros(16), index)
+
+
+@njit
+def multiply_vectors(vectors, workspace):
+    fit = create_fit(workspace, len(vectors), vectors.shape[1])
+    compute_gram(vectors, fit.gram)
+    return fit.gram
+
+
+@pytest.mark.parametrize("length", [8, 24, 64])
+def test_gram_matrix_is_exact_and_has_finite_padding_for_any_vector_count(length):
+    for count in range(1, length + 1):
+        vectors = np.random.default_rng(count).integers(-99, 99, (count, length)).astype(float)
+        gram = multiply_vectors(vectors, np.full(compute_fit_size(length), np.nan))
+        assert np.array_equal(gram[:, :count], vectors @ vectors.T)
+        assert np.isfinite(gram).all()
 
 
 @njit

@@ -7,6 +7,7 @@ comes from a query that `_measure_answer` has accepted.
 import math
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import register_jitable
 
 from spectrum_watch.recovery.covariance.answers import write_covariance_answer
@@ -44,7 +45,7 @@ from spectrum_watch.recovery.kernels.proposals import (
     pursue_residual,
     write_proposals,
 )
-from spectrum_watch.recovery.kernels.simd import keep_loops_compact, prefetch_element
+from spectrum_watch.recovery.kernels.simd import count_bits, keep_loops_compact, prefetch_element
 from spectrum_watch.recovery.kernels.structured import (
     Structure,
     compute_term_gain,
@@ -285,9 +286,9 @@ def _measure_answer(
     level_count, precise_count, scan_count = 1, 0, 0
     for state in states:
         member_count = 0
-        for index in range(16 * len(state) - 16):
-            member_count += is_member(state, index)
-            is_valid &= index < len(ordered) or not is_member(state, index)
+        for index in range(1, len(state)):
+            member_count += count_bits(state[index] + 0)
+        is_valid &= not (len(ordered) % 16 and state[-1] >> len(ordered) % 16)
         if state[0] & REPORT_MEMBERS:
             coarse_count, level_count = coarse_count + member_count, level_count + 1
         if state[0] & REPORT_NON_MEMBERS:
@@ -336,9 +337,11 @@ def _fit_state(fit: Fit, previous_depth: int, state: Words) -> int:
     """Fit the members of `state`, keeping those at the bottom of the stack. Return their count."""
     keep_loops_compact()
     depth = 0
-    for index in range(len(fit.vectors) - 1):
-        if is_member(state, index):
-            if depth >= previous_depth or fit.members[depth] != index:
+    for word in range(1, len(state)):
+        bits = np.int64(state[word])
+        while bits:
+            index, bits = 16 * word - 16 + trailing_zeros(bits), bits & bits - 1
+            if depth >= previous_depth or fit.members[np.uint64(depth)] != index:
                 push_member(fit, depth, index)
                 previous_depth = 0
             depth += 1
@@ -388,8 +391,10 @@ def _write_non_member_terms(
     last = len(fit.vectors) - 1
     scale = gain * invert_norm(fit.products[last], floor)
     size = 0
-    for index in range(last):
-        if not is_member(state, index):
+    for start in range(0, last, 16):
+        bits = ~np.int64(state[1 + (start >> 4)]) & (1 << min(last - start, 16)) - 1
+        while bits:
+            index, bits = np.uint64(start + trailing_zeros(bits)), bits & bits - 1
             write_precise_term(fit.products[index] * scale, output[size:])
             size += 3
 

@@ -24,17 +24,21 @@ from spectrum_watch.recovery.kernels.simd import (
     keep_loops_compact,
     load_vector,
     store_vector,
+    sum_each_vector,
     sum_lanes,
 )
 from spectrum_watch.recovery.statistics import DEPENDENT_COLUMN_ENERGY
 
 LANE_COUNT = 8
+_BLOCK_LENGTH = 2 * LANE_COUNT
+"""Of a pass over a factorisation's rows. One vector would wait for each multiply-add's latency."""
 
 
 class Fit(NamedTuple):
     """A stack of least-squares fits of the last of `vectors`, each with one more of the others.
 
-    It is a Cholesky factorisation with its inverse. Rows are padded to a multiple of LANE_COUNT.
+    It is a Cholesky factorisation with its inverse. `vectors` is padded to a multiple of
+    LANE_COUNT, and the other rows to one of _BLOCK_LENGTH.
     """
 
     vectors: Floats
@@ -60,7 +64,7 @@ def pad_length(length: int) -> int:
 @register_jitable
 def compute_fit_size(projection_count: int) -> int:
     """Return the length of a workspace for up to `projection_count` vectors."""
-    return 4 * (projection_count + 1) * int(pad_length(projection_count))
+    return 4 * (projection_count + 1) * (projection_count + _BLOCK_LENGTH - 1 & -_BLOCK_LENGTH)
 
 
 @compile_inline
@@ -108,7 +112,7 @@ def copy_row(target: Floats, source: Floats | Columns) -> None:
 @compile_macro
 def create_fit(workspace: Floats, count: int, projection_count: int) -> Fit:
     """Return an uninitialised fit. Fill its `count` vectors, and then call `compute_gram`."""
-    length, width = pad_length(projection_count), pad_length(count)
+    length, width = pad_length(projection_count), count + _BLOCK_LENGTH - 1 & -_BLOCK_LENGTH
     rows = workspace[: (3 * count + 4) * width].reshape(3 * count + 4, width)
     vectors = workspace[rows.size : rows.size + count * length].reshape(count, length)
     return Fit(
@@ -117,27 +121,30 @@ def create_fit(workspace: Floats, count: int, projection_count: int) -> Fit:
     )  # fmt: skip
 
 
+@compile_inline
+def _multiply_four(vectors: Floats, row: int, start: int) -> tuple[Vector, ...]:
+    """Return the partial inner products of `row` with four rows from `start`, or with itself."""
+    keep_loops_compact()
+    a = b = c = d = fill_vector(0.0, LANE_COUNT)
+    for index in range(0, vectors.shape[1], LANE_COUNT):
+        values = _load_floats(vectors, (row, index))
+        a += _load_floats(vectors, (min(start, row), index)) * values
+        b += _load_floats(vectors, (min(start + 1, row), index)) * values
+        c += _load_floats(vectors, (min(start + 2, row), index)) * values
+        d += _load_floats(vectors, (min(start + 3, row), index)) * values
+    return a, b, c, d
+
+
 @compile_leaf
 def compute_gram(vectors: Floats, gram: Floats) -> None:
     keep_loops_compact()
-    count, length = vectors.shape
-    zeros = fill_vector(0.0, LANE_COUNT)
-    for row in range(count):
-        store_vector(gram, (row, gram.shape[1] - LANE_COUNT), zeros)
-    # 2 x 2 blocks halve the loads. An odd count repeats the last row.
-    for i in range(0, count, 2):
-        j = min(i + 1, count - 1)
-        for k in range(0, j + 1, 2):
-            m = min(k + 1, count - 1)
-            ik = im = jk = jm = zeros
-            for index in range(0, length, LANE_COUNT):
-                a, b = _load_floats(vectors, (i, index)), _load_floats(vectors, (j, index))
-                c, d = _load_floats(vectors, (k, index)), _load_floats(vectors, (m, index))
-                ik, im, jk, jm = ik + a * c, im + a * d, jk + b * c, jm + b * d
-            gram[i, k] = gram[k, i] = sum_lanes(ik)
-            gram[i, m] = gram[m, i] = sum_lanes(im)
-            gram[j, k] = gram[k, j] = sum_lanes(jk)
-            gram[j, m] = gram[m, j] = sum_lanes(jm)
+    for row in range(len(vectors)):
+        store_vector(gram, (row, gram.shape[1] - _BLOCK_LENGTH), fill_vector(0.0, _BLOCK_LENGTH))
+        for start in range(0, row + 1, LANE_COUNT):
+            totals = _multiply_four(vectors, row, start) + _multiply_four(vectors, row, start + 4)
+            store_vector(gram, (row, start), sum_each_vector(totals))
+        for other in range(row):
+            gram[other, row] = gram[row, other]
 
 
 @compile_inline
@@ -149,19 +156,21 @@ def push_member(fit: Fit, depth: int, pivot: int) -> tuple[float, float]:
     keep_loops_compact()
     factor, inverse, last = fit.factor, fit.inverse, len(fit.vectors) - 1
     fit.members[depth] = pivot
-    energy, product = fit.gram[pivot, pivot], fit.gram[pivot, last]
-    for row in range(depth):
-        weight = factor[row, np.uint64(pivot)]
-        energy, product = energy - weight * weight, product - weight * factor[row, np.uint64(last)]
-    scale = invert_norm(energy, DEPENDENT_COLUMN_ENERGY)
-    for index in range(0, factor.shape[1], LANE_COUNT):
-        coordinates, weights = _load_floats(fit.gram, (pivot, index)), fill_vector(0.0, LANE_COUNT)
+    for index in range(0, factor.shape[1], _BLOCK_LENGTH):
+        coordinates = load_vector(fit.gram, (pivot, index), _BLOCK_LENGTH)
+        weights = fill_vector(0.0, _BLOCK_LENGTH)
         for row in range(depth):
             weight = factor[row, np.uint64(pivot)]
-            coordinates -= _load_floats(factor, (row, index)) * weight
-            weights -= _load_floats(inverse, (row, index)) * weight
-        store_vector(factor, (depth, index), coordinates * scale)
-        store_vector(inverse, (depth, index), weights * scale)
+            coordinates -= load_vector(factor, (row, index), _BLOCK_LENGTH) * weight
+            weights -= load_vector(inverse, (row, index), _BLOCK_LENGTH) * weight
+        store_vector(factor, (depth, index), coordinates)
+        store_vector(inverse, (depth, index), weights)
+    product = factor[depth, last]
+    scale = invert_norm(factor[depth, pivot], DEPENDENT_COLUMN_ENERGY)
+    for index in range(0, factor.shape[1], _BLOCK_LENGTH):
+        position = depth, index
+        store_vector(factor, position, load_vector(factor, position, _BLOCK_LENGTH) * scale)
+        store_vector(inverse, position, load_vector(inverse, position, _BLOCK_LENGTH) * scale)
     inverse[depth, depth] = scale
     return product, (product * scale) ** 2
 
@@ -171,13 +180,13 @@ def solve_fit(fit: Fit, depth: int) -> None:
     """Set the products, coefficients and variances to those of the first `depth` members."""
     keep_loops_compact()
     last = len(fit.vectors) - 1
-    for index in range(0, fit.factor.shape[1], LANE_COUNT):
-        products = _load_floats(fit.gram, (last, index))
-        coefficients = variances = fill_vector(0.0, LANE_COUNT)
+    for index in range(0, fit.factor.shape[1], _BLOCK_LENGTH):
+        products = load_vector(fit.gram, (last, index), _BLOCK_LENGTH)
+        coefficients = variances = fill_vector(0.0, _BLOCK_LENGTH)
         for row in range(depth):
             projection = fit.factor[row, np.uint64(last)]
-            weights = _load_floats(fit.inverse, (row, index))
-            products -= _load_floats(fit.factor, (row, index)) * projection
+            weights = load_vector(fit.inverse, (row, index), _BLOCK_LENGTH)
+            products -= load_vector(fit.factor, (row, index), _BLOCK_LENGTH) * projection
             coefficients += weights * projection
             variances += weights * weights
         store_vector(fit.products, index, products)

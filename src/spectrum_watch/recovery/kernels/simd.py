@@ -9,7 +9,7 @@ Integers are signed and wrap around. The right operand may be a scalar.
 """
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from llvmlite import ir
@@ -162,6 +162,23 @@ def sum_lanes(_: Any, vector: Any) -> Any:
 
 
 @intrinsic
+def sum_each_vector(_: Any, vectors: Any) -> Any:
+    """Return `sum_lanes` of each of a tuple of float vectors, which has one for each lane."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        parts, lanes = cgutils.unpack_tuple(builder, arguments[0]), range(2 * vectors.count)
+        while half := len(parts) // 2:
+            halves = [[lane for lane in lanes if lane & half == bit] for bit in (0, half)]
+            parts = [
+                builder.fadd(*[_take_lanes(builder, *pair, indices) for indices in halves])
+                for pair in zip(parts[::2], parts[1::2], strict=True)
+            ]
+        return parts[0]
+
+    return vectors.dtype(vectors), generate
+
+
+@intrinsic
 def add_nibble_products(_: Any, totals: Any, words: Any, low: Any, high: Any) -> Any:
     """To each int32 lane of `totals`, add the inner products of the four low and of the four high
     nibbles of that lane of `words`, unsigned, with the signed bytes of the int32 `low` and `high`.
@@ -239,7 +256,7 @@ def _emit_byte_products(builder: Any, totals: Any, unsigned: Any, signed: Any) -
     return totals
 
 
-def _take_lanes(builder: Any, first: Any, second: Any, indices: range) -> Any:
+def _take_lanes(builder: Any, first: Any, second: Any, indices: Sequence[int]) -> Any:
     return builder.shuffle_vector(first, second, ir.VectorType(_INT32, len(indices))(list(indices)))
 
 
