@@ -20,7 +20,7 @@ from spectrum_watch.recovery.pursuit import LocalPursuit
 
 MAX_QUEUED_COUNT = 2048
 MAX_QUERY_BYTES = 512 << 10
-"""The oldest tasks beyond these limits are dropped, and count as late."""
+"""The oldest tasks beyond these limits are dropped, and reported as delayed."""
 
 MAX_BATCH_BYTES = 256 << 10
 """Of the payloads in one `Answer`. The rest of the link's size limit is for ids and outcomes."""
@@ -81,9 +81,17 @@ class TaskQueue:
         while not kernels.accept_requests(ring, self.arrays, data, float(now)):
             if not len(self):
                 raise ProtocolError(f"request {request.sequence} has a field out of range")
-            self._tasks["is_done"][:dropped_count], dropped_count = True, MAX_TASK_COUNT
+            self._drop_tasks(dropped_count)
             kernels.remove_tasks(ring, self.arrays)
+            dropped_count = MAX_TASK_COUNT
         self._is_answer_due = True
+
+    def _drop_tasks(self, count: int) -> None:
+        """The cluster would await a task without an outcome, or one that is imminent."""
+        tasks = self._tasks[: min(count, len(self))]
+        is_awaited = np.isin(tasks["outcome"], (kernels.NO_OUTCOME, Outcome.IMMINENT))
+        self._outcomes |= dict.fromkeys(tasks["id"][is_awaited].tolist(), Outcome.DELAYED)
+        tasks["is_done"] = True
 
     def answer_tasks(self, pursuit: LocalPursuit) -> bool:
         """Answer from the ring, and return whether any task needs a lookup."""
