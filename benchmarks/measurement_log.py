@@ -18,7 +18,7 @@ from threadpoolctl import threadpool_limits
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.configuration import Configuration
 from spectrum_watch.protocol.ingest import Matrix, Measurement
-from spectrum_watch.receiver.data_files import LOG_FILE
+from spectrum_watch.receiver.data_files import LOG_FILE, MANIFEST_FILE
 from spectrum_watch.receiver.disk import Disk
 from spectrum_watch.receiver.ingest import Ingest
 
@@ -47,8 +47,9 @@ class Driver:
             self.ingest.handle_message(Measurement(frame, VALUES[frame % len(VALUES)]), now)
             if frame % COMMIT_FRAME_COUNT == 0 and (writes := self.ingest.start_commit(now)):
                 self.disk.perform_writes(writes)
-                for _, offset, data in writes:
-                    self.page_count += -(-(offset % PAGE_BYTES + len(data)) // PAGE_BYTES)
+                for name, offset, data in writes:
+                    if name != MANIFEST_FILE:  # It is not synced, so it is rarely written back.
+                        self.page_count += -(-(offset % PAGE_BYTES + len(data)) // PAGE_BYTES)
                 self.ingest.finish_commit(writes, None)
 
 

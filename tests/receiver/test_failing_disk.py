@@ -128,7 +128,6 @@ def test_damaged_page_is_reported_and_its_frames_are_not_called_skipped(filler, 
     assert "damaged" in driver.ingest.problem
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/damaged-page-was-called-skipped.md")
 def test_damaged_last_page_is_reported():
     files = create_stored_files()
     driver = IngestDriver(files | {LOG_FILE: files[LOG_FILE][:-4096] + bytes(4096)})

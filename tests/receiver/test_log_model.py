@@ -11,7 +11,12 @@ from spectrum_watch.protocol.ingest import Acknowledgement, RefusalReason
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import slot_allocator
 from spectrum_watch.receiver.commit import GroupCommit
-from spectrum_watch.receiver.data_files import ANALYSIS_FILE, GENERATION_FILES, LOG_FILE
+from spectrum_watch.receiver.data_files import (
+    ANALYSIS_FILE,
+    GENERATION_FILES,
+    LOG_FILE,
+    MANIFEST_FILE,
+)
 from spectrum_watch.receiver.measurement_store import MeasurementStore
 from tests.peers import BAND, generate_matrix
 from tests.receiver.ingest_driver import CONFIGURATION
@@ -100,8 +105,9 @@ class LogModel:
         self.has_refused = False
         self.writes = self.store.discard_frames(self.closed, self.closed, True)
         self.writes += self.commit.prepare_writes(self.closed, FrameSet())
-        # A cache, which `test_matrix_analysis.py` damages.
-        self.writes = [item for item in self.writes if not item.file_name.startswith(ANALYSIS_FILE)]
+        # `test_matrix_analysis.py` and `test_absent_frames.py` damage these.
+        optional = ANALYSIS_FILE, MANIFEST_FILE
+        self.writes = [item for item in self.writes if not item.file_name.startswith(optional)]
         batch_count = sum(len(item.writing) for item in self.store.generations)
         self.peak_count = max(self.peak_count, self.store.written_count + batch_count)
         assert not self.has_refused or self.store.written_count + batch_count >= self.capacity

@@ -133,7 +133,7 @@ def test_gap_of_a_torn_write_is_not_skipped_after_a_restart():
     driver.commit()
     driver.observe_cluster()
     driver.send_frames(5, 6)
-    ((name, offset, data),) = driver.start_commit()
+    (name, offset, data), _ = driver.start_commit()
     driver.apply_writes([(name, offset + SLOT_BYTES, data[SLOT_BYTES:])])
     driver.restart()
     assert driver.get_outcome(5) is Outcome.WAITING
@@ -267,7 +267,7 @@ def test_write_torn_at_any_byte_never_yields_a_wrong_measurement():
     driver.send_frames(5)
     driver.commit()
     driver.send_frames(6, 7)
-    (write,) = driver.start_commit()
+    write, _ = driver.start_commit()
     files = dict(driver.files)
     for size in range(len(write.data)):
         driver.files = dict(files)

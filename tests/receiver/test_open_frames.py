@@ -1,7 +1,5 @@
 """Frames that stay open for long: resends after `log_full`, and thousands of ranges."""
 
-import pytest
-
 from spectrum_watch.protocol.fusion import MAX_OPEN_RANGE_COUNT, OpenFrames, Outcome
 from spectrum_watch.protocol.ingest import Acknowledgement, Refusal
 from spectrum_watch.receiver.slot_index import SlotIndex
@@ -47,7 +45,6 @@ def test_commit_visits_only_the_ranges_that_have_closed_since_the_last(monkeypat
     assert [frame for frame in range(97, 104) if driver.has_frames(frame)] == [98, 102]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/receiver/skip-closed-earlier-frames.md")
 def test_reported_skip_survives_a_restart():
     driver = IngestDriver()
     driver.send_frames(100, 102)

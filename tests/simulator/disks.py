@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from spectrum_watch.holder.store import CorruptStoreError, StoredState, StoreError
 from spectrum_watch.protocol.log_window import LogWindow
 from spectrum_watch.protocol.replication import NO_EPOCH
+from spectrum_watch.receiver.data_files import MANIFEST_FILE
 from tests.simulator.world import Process
 
 
@@ -166,6 +167,8 @@ class ReceiverProcess(Process):
         """A torn write stores a random part of its bytes."""
         writes, self._writes = self._writes, []
         for name, offset, data in writes:
+            if is_torn and name.startswith(MANIFEST_FILE):  # It is written after its log's sync.
+                continue
             if is_torn:
                 first, end = sorted(self.world.random.choices(range(len(data) + 1), k=2))
                 offset, data = offset + first, data[first:end]

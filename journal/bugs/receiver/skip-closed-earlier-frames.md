@@ -6,6 +6,6 @@
 
 **Fix.** They are a set. A report also covers the unsaved frames since the last measurement, so that the kernels and the state machine still agree. Recording only the asked frames failed their comparison test.
 
-**What remains.** The set is not stored. After a restart, a resend can be acknowledged although an `insufficient` record lists it as `no_measurement`.
+At first the set was not stored, so after a restart a resend could be acknowledged against a record with `no_measurement`. It is now [in the state file](../../decisions/receiver/absent-frames.md#skips).
 
-**Test.** `test_omitted_frame_closes_no_earlier_one_that_was_refused_as_log_full`. Expected to fail: `test_reported_skip_survives_a_restart`.
+**Test.** `test_omitted_frame_closes_no_earlier_one_that_was_refused_as_log_full` and `test_reported_skip_survives_a_restart`.

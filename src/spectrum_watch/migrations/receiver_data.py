@@ -91,7 +91,7 @@ def _has_version_1_log(files: Files) -> bool:
 
 def _prepare_copy(files: Files, measurement_bytes: int, matrix_digest: bytes) -> list[Write]:
     stored = read_version_1_log(files, measurement_bytes)
-    log = MeasurementLog(files, LOG_FILE, measurement_bytes, matrix_digest)
+    log = MeasurementLog(files, GENERATION_FILES[0], measurement_bytes, matrix_digest)
     if log.has_read_error:
         raise OSError(f"cannot read {LOG_FILE}, which receives the measurements of version 1")
     missing = {frame: item for frame, item in stored.items() if not log.index.find_extent(frame)}

@@ -1,7 +1,7 @@
 """The files of a receiver's data directory, and the format of its matrix. No I/O.
 
 `matrix` is one JSON header line followed by the radio's matrix. A further matrix, its
-measurements and its analysis take the first unused entry of `GENERATION_FILES`.
+measurements, its analysis and its manifest take the first unused entry of `GENERATION_FILES`.
 """
 
 import hashlib
@@ -16,6 +16,7 @@ FORMAT_VERSION = 3
 MATRIX_FILE = "matrix"
 LOG_FILE = "measurements"
 ANALYSIS_FILE = "analysis"
+MANIFEST_FILE = "manifest"
 MAX_GENERATION_COUNT = 16
 
 
@@ -37,7 +38,10 @@ def is_durable(files: Files, file_name: str) -> bool:
 
 
 class Write(NamedTuple):
-    """Bytes for a file of the data directory. They are durable before another file is written."""
+    """Bytes for a file of the data directory. They are durable before another file is written.
+
+    That does not hold for an analysis or a manifest, which a start can do without.
+    """
 
     file_name: str
     offset: int
@@ -50,10 +54,13 @@ class GenerationFiles(NamedTuple):
     log: str
     analysis: str
     """A cache. See `matrix_analysis.py`."""
+    manifest: str
+    """See `manifest.py`."""
 
 
-GENERATION_FILES = [GenerationFiles(MATRIX_FILE, LOG_FILE, ANALYSIS_FILE)] + [
-    GenerationFiles(f"{MATRIX_FILE}.{index}", f"{LOG_FILE}.{index}", f"{ANALYSIS_FILE}.{index}")
+_FIRST_FILES = GenerationFiles(MATRIX_FILE, LOG_FILE, ANALYSIS_FILE, MANIFEST_FILE)
+GENERATION_FILES = [_FIRST_FILES] + [
+    GenerationFiles(*(f"{name}.{index}" for name in _FIRST_FILES))
     for index in range(1, MAX_GENERATION_COUNT)
 ]
 

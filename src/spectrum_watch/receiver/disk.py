@@ -11,7 +11,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 from spectrum_watch.durability import sync_path
-from spectrum_watch.receiver.data_files import ANALYSIS_FILE, GENERATION_FILES, Write
+from spectrum_watch.receiver.data_files import ANALYSIS_FILE, GENERATION_FILES, MANIFEST_FILE, Write
 from spectrum_watch.receiver.state_file import STATE_FILES
 
 READ_RETRY_PERIOD_S = 5.0
@@ -32,6 +32,7 @@ class _DiskFile:
         self.is_unsynced = False
         """The first read could not sync it, so its content may be in memory only."""
         self._path = path
+        self._is_sync_required = not path.name.startswith(MANIFEST_FILE)
         self._read_descriptor: int | None = None
         self._write_descriptor: int | None = None
         self._is_missing = False
@@ -72,7 +73,7 @@ class _DiskFile:
             offset, data = offset + size, data[size:]
 
     def sync(self) -> None:
-        if self._read_descriptor is not None:
+        if self._read_descriptor is not None and self._is_sync_required:
             os.fdatasync(self._read_descriptor)
         self.is_unsynced = False
 
@@ -108,7 +109,8 @@ class _DiskFile:
     def _open_for_writing(self) -> int:
         if self._write_descriptor is None:
             self._path.open("ab").close()
-            sync_path(self._path.parent)
+            if self._is_sync_required:
+                sync_path(self._path.parent)
             self._write_descriptor = os.open(self._path, os.O_RDWR)
             if self._read_descriptor is None:
                 self._read_descriptor = self._write_descriptor
@@ -130,7 +132,7 @@ class DataDirectory:
                     self.files[name].write(offset, data)
                 self.files[name].sync()
             except OSError:
-                if not name.startswith(ANALYSIS_FILE):  # A cache must not fail a commit.
+                if not name.startswith((ANALYSIS_FILE, MANIFEST_FILE)):  # They are optional.
                     raise
 
     def close(self) -> None:

@@ -25,6 +25,7 @@ from spectrum_watch.protocol.ingest import (
 )
 from spectrum_watch.protocol.radio_conditions import RadioCondition
 from spectrum_watch.protocol.records import FRAME_LIMIT
+from spectrum_watch.receiver.absent_frames import AbsentFrames
 from spectrum_watch.receiver.arrivals import Arrivals, Run, limit_runs
 from spectrum_watch.receiver.clock import OffsetLimit, ReceiverClock, SuspensionDetector
 from spectrum_watch.receiver.clock_check import Arrival, ClockCheck, Label
@@ -130,8 +131,10 @@ class Ingest:
         """The radio's last frame at the previous commit."""
         self._uninspected: dict[int, bytes] = {}
         self._skipped_end_frame = 0
-        self._reported_skips = FrameSet()
+        self._reported_skips = AbsentFrames(state.skipped_ranges, self._store)
         """No measurement of these frames is accepted, so `Outcome.SKIPPED` is final."""
+        self._lost = AbsentFrames(state.lost_ranges, self._store)
+        """Their measurements may have been acknowledged, so they are never reported as skipped."""
         self._has_lost_measurement = False
         self._disk_error: str | None = None
         self._last_refusal: RefusalReason | None = None
@@ -304,7 +307,7 @@ class Ingest:
             or self._is_matrix_assumed
             or previous_frame
             not in (current.valid if previous_frame == self.newest_frame else self._closed)
-            or first_frame < max(self._skipped_end_frame, self._reported_skips.end_frame)
+            or first_frame < max(self._skipped_end_frame, self._reported_skips.frames.end_frame)
             or self._clock_check.has_leading_run
             or self._clock_check.is_awaiting_proof
         ):
@@ -332,16 +335,28 @@ class Ingest:
         if not self._is_store_conclusive():
             return None
         first_frame = max(self.newest_frame + 1, self.saved_end_frame)
-        return self._store.find_span(first_frame, FRAME_LIMIT).stop
+        return self._find_measured_end(first_frame, FRAME_LIMIT)
 
     def find_skipped_frames(self) -> range:
         """Return the latest open frames that `classify_span` will always call skipped."""
-        end = min(self._reported_skips.end_frame, max(self.newest_frame, self._skipped_end_frame))
+        skips = self._reported_skips.frames
+        end = min(skips.end_frame, max(self.newest_frame, self._skipped_end_frame))
         if end <= self.closed_end_frame or not self._is_store_conclusive():
             return range(0)
-        start = self._store.find_span(self.closed_end_frame, end).stop
-        ranges = self._reported_skips.intersect_range(start, end).list_ranges()
+        start = self._find_measured_end(self.closed_end_frame, end)
+        ranges = skips.intersect_range(start, end).list_ranges()
         return range(*ranges[-1]) if ranges else range(0)
+
+    def _find_measured_end(self, start: int, end: int) -> int:
+        """Return the end of the stored or lost frames from `start` up to `end`, or `start`."""
+        start = max(start, self._store.find_span(start, end).stop)
+        return max(start, self._update_lost_frames().intersect_range(start, end).end_frame)
+
+    def _update_lost_frames(self) -> FrameSet:
+        if self._store.current:
+            for start, end in self._store.take_lost_ranges():
+                self._lost.add_range(start, end)
+        return self._lost.frames
 
     def _is_store_conclusive(self) -> bool:
         """Return whether every measurement so far is indexed, and its time label is decided."""
@@ -360,7 +375,7 @@ class Ingest:
         A saved one may have been refused as `log_full`, and stays open to a resend.
         """
         if self.saved_end_frame < end_frame:
-            start = self._store.find_span(self.saved_end_frame, end_frame).stop
+            start = self._find_measured_end(self.saved_end_frame, end_frame)
             self._reported_skips.add_range(start, end_frame)
 
     def store_window(self, batch: Batch, now: float) -> None:
@@ -418,7 +433,7 @@ class Ingest:
             return Outcome.WAITING
         if self._clock_check.has_deferred_frame(end):
             return Outcome.WAITING
-        if lost_count := self._store.count_lost_frames(start, end):  # They may be acknowledged.
+        if lost_count := self._update_lost_frames().intersect_range(start, end).count_frames():
             self._has_lost_measurement |= lost_count == end - start
             return Outcome.INVALID if lost_count == end - start else Outcome.MIXED
         self._reported_skips.add_range(max(start, self.closed_end_frame), end)
@@ -440,6 +455,7 @@ class Ingest:
         self.inspect_radio(now)
         if self._is_configuration_confirmed:
             self._arrivals.remove_frames(0, self.closed_end_frame)
+        self._update_lost_frames()
         if self._store.current and self.closed_end_frame >= self._restart_frame:
             self._store.release_unreadable()
         writes = []
@@ -459,6 +475,8 @@ class Ingest:
                 idle_frame,
                 self._suspensions.wall_offset,
                 self._store.calibrations,
+                self._reported_skips.list_stored_ranges(self._closed),
+                self._lost.list_stored_ranges(self._closed),
             )
         return writes + log_writes
 
@@ -484,7 +502,8 @@ class Ingest:
         if start < end and self._closed.list_ranges_within(start, end, 1) != ((start, end),):
             self._closed.add_range(start, end)
             self._newly_closed.add_range(start, end)
-            self._reported_skips.remove_range(start, end)
+            self._reported_skips.frames.remove_range(start, end)
+            self._lost.frames.remove_range(start, end)
 
     def _admit_measurement(self, arrival: Arrival, now: float) -> bool:
         """Return whether the measurement is to be stored. Otherwise answer it."""
@@ -500,7 +519,7 @@ class Ingest:
             return False
         elif found and frame not in replaceable:
             reason = RefusalReason.CONFLICT
-        elif not found and frame in self._reported_skips:
+        elif not found and frame in self._reported_skips.frames:
             reason = RefusalReason.FRAME_CLOSED
         elif label is Label.EARLY:
             reason = RefusalReason.FUTURE_FRAME

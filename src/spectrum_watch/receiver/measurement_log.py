@@ -20,7 +20,8 @@ import numpy as np
 
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.records import FRAME_LIMIT
-from spectrum_watch.receiver.data_files import Files, Write
+from spectrum_watch.receiver import manifest
+from spectrum_watch.receiver.data_files import Files, GenerationFiles, Write
 from spectrum_watch.receiver.slot_allocator import Allocation, SlotAllocator
 from spectrum_watch.receiver.slot_index import INVALID_FLAG, Extent, SlotIndex
 
@@ -71,19 +72,20 @@ class MeasurementLog:
     """Indexes the measurements on disk, reads them, and prepares the writes of new ones."""
 
     def __init__(
-        self, files: Files, file_name: str, measurement_bytes: int, matrix_digest: bytes
+        self, files: Files, names: GenerationFiles, measurement_bytes: int, matrix_digest: bytes
     ) -> None:
         self.index = SlotIndex()
         self.damaged_count = 0
         self.lost = FrameSet()
-        """The frames whose slots are known to be unreadable or erased, though they may be open."""
+        """The frames of damaged slots, until the store takes them. A start infers them from the
+        adjacent slots, since a power loss can leave the manifest outdated."""
         self._unchecked = FrameSet(((0, FRAME_LIMIT),))
         """The frames that have been indexed since the last `discard_frames`."""
         self.has_read_error = False
         """If set, the index is incomplete, and the file must not be written."""
         self.superseded: dict[int, int] = {}
         """By frame: a slot that has left the index, and is kept until its replacement is stored."""
-        self._files, self._file_name = files, file_name
+        self._files, self._file_name, self._manifest_name = files, names.log, names.manifest
         self._measurement_bytes = measurement_bytes
         self._slot_bytes = _HEADER.size + measurement_bytes
         self._seed = zlib.crc32(matrix_digest)
@@ -142,7 +144,6 @@ class MeasurementLog:
         ranges = [*newly_closed.list_ranges(), *closed.list_common_ranges(self._unchecked)]
         self._unchecked = FrameSet()
         for start, end in ranges:
-            self.lost.remove_range(start, end)
             for extent in self.index.remove_frames(start, end):
                 slot = extent.slot
                 if slot <= self._newest_slot < extent.end_slot:
@@ -169,13 +170,12 @@ class MeasurementLog:
         self._allocation = allocation = self._allocator.prepare_allocation(len(batch), capacity)
         self._slot_fields, self._superseded_writes = {}, []
         name, size = self._file_name, self._slot_bytes
-        writes = []
-        if allocation.slot_count < self._allocator.slot_count:
-            writes.append(Write(name, allocation.slot_count * size, b""))
-        for start, end in allocation.erased:
-            writes.append(Write(name, start * size, bytes((end - start) * size)))
-        measurements = iter(batch.items())
+        writes = self._prepare_erasures(allocation, name, size)
+        listings = self._prepare_erasures(allocation, self._manifest_name, manifest.ENTRY_BYTES)
+        measurements, frames = iter(batch.items()), iter(batch)
         for start, end in allocation.written:
+            entries = manifest.encode_entries(frames, end - start)
+            listings.append(Write(self._manifest_name, start * manifest.ENTRY_BYTES, entries))
             data = bytearray()
             for slot, (frame, values) in zip(range(start, end), measurements, strict=False):
                 flags = revisions.get(frame, 0) | (0 if frame in valid else INVALID_FLAG)
@@ -184,6 +184,14 @@ class MeasurementLog:
                 data += _CHECKSUM.pack(zlib.crc32(body, self._seed)) + body
                 self._slot_fields[frame] = slot, field
             writes.append(Write(name, start * size, bytes(data)))
+        return writes + listings
+
+    def _prepare_erasures(self, allocation: Allocation, name: str, slot_bytes: int) -> list[Write]:
+        writes = []
+        if allocation.slot_count < self._allocator.slot_count:
+            writes.append(Write(name, allocation.slot_count * slot_bytes, b""))
+        for start, end in allocation.erased:
+            writes.append(Write(name, start * slot_bytes, bytes((end - start) * slot_bytes)))
         return writes
 
     def confirm_writes(self) -> None:

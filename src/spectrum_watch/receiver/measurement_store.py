@@ -10,9 +10,10 @@ from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.frame_set import FrameSet
 from spectrum_watch.protocol.fusion import FingerprintRanges
-from spectrum_watch.protocol.records import FRAME_LIMIT
+from spectrum_watch.protocol.records import FRAME_LIMIT, FrameRanges
 from spectrum_watch.receiver import data_files
 from spectrum_watch.receiver.data_files import GENERATION_FILES, Files, GenerationFiles, Write
+from spectrum_watch.receiver.manifest import find_unindexed_frames
 from spectrum_watch.receiver.matrix_analysis import load_analysis
 from spectrum_watch.receiver.measurement_log import MeasurementLog
 from spectrum_watch.receiver.slot_index import MAX_REVISION
@@ -45,7 +46,7 @@ class Generation:
         )
         self.calibration_db = calibration_db
         self.pursuit.set_calibration(calibration_db)
-        self.log = MeasurementLog(files, names.log, 4 * band.projection_count, self.digest)
+        self.log = MeasurementLog(files, names, 4 * band.projection_count, self.digest)
         self.unwritten: dict[int, bytes] = {}
         """The accepted measurements that are not in `log`, in order of arrival."""
         self.valid: dict[int, bytes] = {}
@@ -176,6 +177,7 @@ class MeasurementStore:
         self.unreadable: set[GenerationFiles] = set()
         """A read failed, so they may hold measurements that are not indexed. They are kept."""
         self._is_owner_verified = is_owner_verified
+        self._are_manifests_read = False
         matrices = {names: self._load_generation(names) for names in GENERATION_FILES}
         # If this order is wrong, `Setup` makes the radio send its matrix again.
         self.generations.sort(key=lambda item: item.find_span(0, FRAME_LIMIT).stop or FRAME_LIMIT)
@@ -203,13 +205,29 @@ class MeasurementStore:
         names = generation.names.matrix, generation.names.log
         return all(data_files.is_durable(self._files, name) for name in names)
 
-    def count_lost_frames(self, start: int, end: int) -> int:
-        """Return how many of these frames had a slot that is damaged."""
-        lost = FrameSet()
+    def take_lost_ranges(self) -> FrameRanges:
+        """Return the frames that were found to have a damaged slot or matrix since the last call.
+
+        Call it before `discard_frames`, and only if `current` is set: a log has no index until its
+        matrix is known.
+        """
+        ranges: FrameRanges = ()
+        if not self._are_manifests_read:
+            self._are_manifests_read = True
+            indexes = [generation.log.index for generation in self.generations]
+            for names in GENERATION_FILES:
+                if names not in self._incompatible and len(self._files.get(names.manifest, b"")):
+                    ranges += find_unindexed_frames(
+                        self._files, names.manifest, indexes
+                    ).list_ranges()
         for generation in self.generations:
-            for bounds in generation.log.lost.intersect_range(start, end).list_ranges():
-                lost.add_range(*bounds)
-        return lost.count_frames()
+            if generation.log.lost.range_count:
+                ranges += generation.log.lost.list_ranges()
+                generation.log.lost = FrameSet()
+        return ranges
+
+    def count_written_frames(self, start: int, end: int) -> int:
+        return sum(item.log.index.count_frames(start, end)[0] for item in self.generations)
 
     def has_matrix(self, digest: bytes) -> bool:
         """Return whether the matrix is stored, or measurements that were taken with it are."""
@@ -389,7 +407,7 @@ class MeasurementStore:
         used |= self._obsolete | self._incompatible
         size = 4 * self._band.projection_count
         return {
-            names: MeasurementLog(self._files, names.log, size, digest)
+            names: MeasurementLog(self._files, names, size, digest)
             for names in GENERATION_FILES
             if names not in used
         }

@@ -6,6 +6,9 @@ from collections.abc import Iterator, Sequence
 from itertools import compress
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 INVALID_FLAG = 1 << 15
 MAX_REVISION = INVALID_FLAG - 1
 
@@ -56,6 +59,12 @@ class SlotIndex:
         if index < 0 or (offset := frame - self._frames[index]) >= self._counts[index]:
             return None
         return Extent(frame, self._slots[index] + offset, 1, self._flags[index])
+
+    def find_indexed(self, frames: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Return whether each of `frames` is indexed."""
+        starts = np.array(self._frames)
+        ends = starts + np.array(self._counts)
+        return np.searchsorted(starts, frames, "right") > np.searchsorted(ends, frames, "right")
 
     def iterate_extents(self, start: int, end: int) -> Iterator[Extent]:
         for index in self._find_indices(start, end):

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from spectrum_watch.protocol.frame_set import FrameSet
+from spectrum_watch.protocol.records import FrameRanges
 from spectrum_watch.receiver.arrivals import RESOLUTION_S, Run
 from spectrum_watch.receiver.clock import OffsetLimit
 from spectrum_watch.receiver.data_files import FORMAT_VERSION, Files, Write, check_identity
@@ -37,6 +38,10 @@ class _State(_Identity):
     """A range that holds `Arrivals.disputed`."""
     calibrations: dict[str, float] = {}
     """The `calibration_db` of each log's measurements, by its name."""
+    skipped_ranges: FrameRanges = ()
+    """The frames that were reported as skipped. See `absent_frames.py`."""
+    lost_ranges: FrameRanges = ()
+    """The frames whose measurements the disk has damaged."""
 
 
 def _compute_checksum(body: bytes) -> bytes:
@@ -92,6 +97,14 @@ class StateFile:
     def calibrations(self) -> dict[str, float]:
         return self._stored.calibrations
 
+    @property
+    def skipped_ranges(self) -> FrameRanges:
+        return self._stored.skipped_ranges
+
+    @property
+    def lost_ranges(self) -> FrameRanges:
+        return self._stored.lost_ranges
+
     def read_disputed_frames(self) -> FrameSet:
         frames = FrameSet()
         frames.add_range(*self._stored.disputed_span)
@@ -112,6 +125,8 @@ class StateFile:
         awaited_frame: int,
         wall_offset: OffsetLimit | None,
         calibrations: dict[str, float],
+        skipped_ranges: FrameRanges,
+        lost_ranges: FrameRanges,
     ) -> list[Write]:
         """A new `saved_end_frame` causes a write only if it passes `awaited_frame`.
 
@@ -124,6 +139,8 @@ class StateFile:
             runs=tuple(runs),
             disputed_span=(disputed.start_frame, disputed.end_frame),
             calibrations=dict(calibrations),
+            skipped_ranges=skipped_ranges,
+            lost_ranges=lost_ranges,
             limit=self._choose_limit(limit),
         )
         is_passed = state.saved_end_frame <= awaited_frame < saved_end_frame
