@@ -98,7 +98,7 @@ def test_index_is_rebuilt_if_release_1_0_0_has_grouped_under_a_later_table(tmp_p
             load_position(reader, database)
 
 
-@pytest.mark.parametrize(("version", "expected"), [(PACKAGE_VERSION, 2), ("0.9.0", 1)])
+@pytest.mark.parametrize(("version", "expected"), [(PACKAGE_VERSION, 3), ("0.9.0", 1)])
 def test_table_keeps_the_earlier_rules_during_a_rolling_upgrade(version, expected):
     gateway, versions = Mock(), {"0.8.0": {"receiver": ((0, 9),)}, version: {"gateway": ((1, 1),)}}
     gateway.log.follower.get_fleet_status.return_value.versions = versions

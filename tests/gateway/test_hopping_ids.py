@@ -1,14 +1,27 @@
 """Regrouping around a hopper moves no action to an incident that the officer did not see."""
 
-import pytest
-from msgspec.structs import asdict, replace
+from contextlib import nullcontext
 
-from spectrum_watch.gateway.history.changes import decode_attachment
+import pytest
+from msgspec.structs import asdict, astuple, replace
+
+from spectrum_watch.gateway.errors import CorruptIndexError
+from spectrum_watch.gateway.history.changes import decode_attachment, encode_attachment
+from spectrum_watch.gateway.history.database import encode_blob, open_writer
+from spectrum_watch.gateway.history.incidents import find_incident
+from spectrum_watch.gateway.history.incidents.tracker import read_head
+from spectrum_watch.gateway.history.indexer import load_position
+from spectrum_watch.gateway.history.licences import GROUPING_VERSION
 from spectrum_watch.migrations.gateway_index import MIGRATION
 from tests.gateway.mock_cluster import MemoryLog
 from tests.gateway.test_history import build_index
 from tests.gateway.test_incident_rules import add_action, add_frames
-from tests.gateway.test_recovery_order import FIRST_FRAME, RecoveringLog, list_incidents
+from tests.gateway.test_recovery_order import (
+    FIRST_FRAME,
+    RecoveringLog,
+    list_alerts,
+    list_incidents,
+)
 from tests.migrations.test_issued_ids import encode_old_attachment
 
 
@@ -84,3 +97,44 @@ def test_imported_state_of_a_hops_own_incident_stays_its_own(tmp_path, has_earli
     add_frames(log, 10)
     expected = start_frame - FIRST_FRAME, False, "suppressed"
     assert list_acted_on(log, tmp_path, is_imported=True) == [expected]
+
+
+def create_log_with_a_carrier_as_first_hop(grouping_version):
+    log = RecoveringLog()
+    log.append(attachments=[encode_attachment(licences=[], grouping_version=grouping_version)])
+    for index in range(12):
+        add_frames(log, 1, [2 * index])
+    for offset in range(13, 80):
+        channels = [60] * (26 <= offset <= 41) + [40] * (offset == 60)
+        add_frames(log, 1, channels, is_outage=25 <= offset <= 40)
+    return log
+
+
+def test_ids_of_a_hopper_and_of_its_first_alert_each_keep_their_incident(tmp_path):
+    log = create_log_with_a_carrier_as_first_hop(GROUPING_VERSION)
+    hopper = list_incidents(build_index(log, tmp_path))[-1]
+    assert (hopper["first_channel"], hopper["last_channel"]) == (40, 60)
+    add_action(log, hopper["id"], "suppress")
+    add_frames(log, 1, recovered=list(log.awaited))
+    add_frames(log, 10)
+    reader = build_index(log, tmp_path)
+    (alert,) = [item for item in list_alerts(reader) if item["first_channel"] == 60]
+    found = [find_incident(reader, item["id"], log.end_frame) for item in (hopper, alert)]
+    assert [(item.first_channel, item.state) for item in found] == [(40, "suppressed"), (60, "new")]
+
+
+def test_action_on_a_hopping_id_that_another_gateway_issued_reaches_the_hopper(tmp_path):
+    log = create_log_with_a_carrier_as_first_hop(GROUPING_VERSION)
+    add_action(log, f"{FIRST_FRAME + 61}-5000040", "suppress")
+    assert list_acted_on(log, tmp_path, is_imported=False) == [(42, True, "suppressed")]
+
+
+@pytest.mark.parametrize("grouping_version", [2, 3])
+def test_index_is_rebuilt_if_an_earlier_release_has_issued_other_ids(tmp_path, grouping_version):
+    reader = build_index(create_log_with_a_carrier_as_first_hop(grouping_version), tmp_path)
+    with open_writer(tmp_path) as database:
+        load_position(reader, database)
+        old_head = astuple(read_head(database))[:5]
+        database.execute("UPDATE incident_head SET data = ?", (encode_blob(old_head),))
+        with pytest.raises(CorruptIndexError) if grouping_version == 3 else nullcontext():
+            load_position(reader, database)

@@ -241,7 +241,7 @@ def index_log_with_a_shared_id(tmp_path):
     return log, reader, alert
 
 
-@pytest.mark.xfail(strict=True, reason="a hopping incident has the id of its first hop's alert")
+@pytest.mark.xfail(strict=True, reason="before `grouping_version` 3, a hopper has an alert's id")
 def test_alert_id_without_its_prefix_names_no_other_incident(tmp_path):
     log, reader, alert = index_log_with_a_shared_id(tmp_path)
     assert find_incident(reader, alert["id"], log.end_frame).first_channel == 60

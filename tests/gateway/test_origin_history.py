@@ -3,12 +3,15 @@
 import json
 
 import pytest
+from msgspec import msgpack
 
 from spectrum_watch import api
 from spectrum_watch.gateway.history import alerts
-from spectrum_watch.gateway.history.changes import encode_attachment
+from spectrum_watch.gateway.history.changes import Attachment, encode_attachment
+from spectrum_watch.gateway.history.database import compress
 from spectrum_watch.gateway.history.incidents import find_incident
 from spectrum_watch.gateway.history.levels import read_origin
+from spectrum_watch.protocol.levels import MAX_GAP_FRAME_COUNT
 from spectrum_watch.protocol.records import Status
 from tests.gateway.mock_cluster import FIRST_FRAME
 from tests.gateway.test_history import build_index
@@ -116,10 +119,7 @@ def test_sighting_that_no_report_follows_holds_back_only_one_cut(tmp_path, field
     check_answers(log, reader, frame, tmp_path)
 
 
-@pytest.mark.parametrize(
-    "is_truncated",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("is_truncated", [False, True])
 def test_carrier_without_reports_has_one_area_alert(tmp_path, is_truncated):
     log = create_log(LOCAL)
     add_carrier_window(log)
@@ -132,3 +132,41 @@ def test_carrier_without_reports_has_one_area_alert(tmp_path, is_truncated):
     add_carrier_window(log)
     page = alerts.read_alerts(update_index(reader), range(frame, log.end_frame), None, 10)
     assert json.loads(page)["alerts"] == []
+
+
+def count_alerts(reader, frame):
+    page = alerts.read_alerts(reader, range(frame, reader.get_end_frame()), None, 10)
+    return len(json.loads(page)["alerts"])
+
+
+@pytest.mark.parametrize("idle_count", [MAX_GAP_FRAME_COUNT, MAX_GAP_FRAME_COUNT + 1])
+@pytest.mark.parametrize("idle_cut_index", range(3))
+def test_carrier_without_reports_alerts_again_only_after_an_idle_time(
+    tmp_path, idle_count, idle_cut_index
+):
+    """The idle maps span a block's start, and a cut removes them."""
+    log = create_log(LOCAL)
+    add_carrier_window(log)
+    reader = create_truncated_reader(log, tmp_path / "pruned")
+    for index in range(4):
+        idle_frame = log.end_frame + 1500 - (log.end_frame + 1500) % 1000 - 2
+        idle_frames = range(idle_frame, idle_frame + idle_count * (index == idle_cut_index))
+        for frame in range(log.end_frame, log.end_frame + 4000):
+            log.append([] if frame in idle_frames else [5])
+        frame = log.end_frame - 100
+        start_frame = truncate_log(log, reader, frame)
+    assert start_frame > frame - 2500
+    add_window(log, range(101), [(0, 100)])
+    check_answers(log, reader, frame, tmp_path)
+    assert count_alerts(reader, frame) == (idle_count > MAX_GAP_FRAME_COUNT)
+
+
+def test_order_of_an_earlier_release_keeps_its_repeated_alert(tmp_path):
+    log = create_log(LOCAL)
+    add_carrier_window(log)
+    for _ in range(4000):
+        log.append([5])
+    order = api.TruncationOrder(log.end_frame - 100, 0, log.end_frame - 100, "0" * 64)
+    log.append([5], attachments=[compress(msgpack.encode(Attachment(6, b"1", truncation=order)))])
+    add_carrier_window(log)
+    assert count_alerts(build_index(log, tmp_path), FIRST_FRAME) == 2

@@ -17,8 +17,10 @@ A bare id still falls back to an alert if no incident ever had it, so a script t
 | The id follows its listing | An officer's suppression of the hopper would be lost |
 | Refusing a bare id with two meanings | It would break the commoner use: an id from a list or the webhook |
 
-**Still open for bare ids.** One string was issued as two ids, and a request does not say which it means, so no answer is right for both kinds of client.
-Only new hopping ids could avoid that. They could start with a licence table's `grouping_version`, but a table that is loaded during a rolling upgrade would then give
-every hopper two ids on two gateways, which is worse. `test_alert_id_without_its_prefix_names_no_other_incident` is an expected failure.
+**Bare ids.** Under a licence table of `grouping_version` 3, a hopping incident's number starts at 5,000,000, so no alert has its id. That needs no second copy of the rules. A table that is loaded
+during a rolling upgrade keeps version 1, and a gateway rebuilds an index in which an earlier release has applied version 3.
 
-**Tests.** `test_each_alerts_incident_holds_its_listing` and `test_alert_keeps_its_incident_when_a_hopper_takes_the_same_id_elsewhere` in `tests/gateway/test_incident_properties.py`.
+**Still open under earlier tables.** One string was issued as two ids, and a request does not say which it means, so no answer is right for both kinds of client.
+`test_alert_id_without_its_prefix_names_no_other_incident` is an expected failure: its neighbour requires the other answer to the same request.
+
+**Tests.** `test_each_alerts_incident_holds_its_listing` and `test_alert_keeps_its_incident_when_a_hopper_takes_the_same_id_elsewhere` in `tests/gateway/test_incident_properties.py`, and `test_ids_of_a_hopper_and_of_its_first_alert_each_keep_their_incident`.

@@ -17,7 +17,7 @@ from spectrum_watch.gateway.history.database import compress
 from spectrum_watch.gateway.history.detector import Detector, Violation, create_checkpoint
 from spectrum_watch.gateway.history.imported import ImportedAlert, RecordFacts
 from spectrum_watch.gateway.history.incidents.tracker import IncidentTracker
-from spectrum_watch.gateway.history.level_indexer import expire_sightings, index_levels
+from spectrum_watch.gateway.history.level_indexer import index_levels
 from spectrum_watch.gateway.history.licences import load_licensing
 from spectrum_watch.gateway.history.outage_replay import (
     ReplayContext,
@@ -26,6 +26,7 @@ from spectrum_watch.gateway.history.outage_replay import (
 )
 from spectrum_watch.gateway.history.recovered import store_map
 from spectrum_watch.gateway.history.replay_scheduler import ReplayScheduler
+from spectrum_watch.gateway.history.sightings import advance_states, expire_sightings
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.records import MapRecord, Status
 
@@ -79,6 +80,7 @@ class AlertIndexer:
         if not database.execute(query, (block_frame,)).fetchone():
             row = block_frame, compress(self._live.encode_checkpoint())
             database.execute("INSERT INTO alert_checkpoints VALUES (?, ?)", row)
+            advance_states(self._reader, database, records[0].frame)
         for record in records:
             violations += self._add_record(record, hashes[record.frame], imported.get(record.frame))
         if violations:
@@ -95,8 +97,8 @@ class AlertIndexer:
         incidents.start_record(record, is_imported=facts is not None)
         for attachment in index_attachments(database, record) if record.attachments else ():
             incidents.add_attachment(record.frame, attachment)
-            if order := attachment.truncation:
-                expire_sightings(database, self._reader.configuration.band, order.before_frame)
+            if attachment.truncation:
+                expire_sightings(self._reader, database, record.frame, attachment)
         self._index_outage(record)
         area_violations, claims = (
             index_levels(self._reader, database, record) if record.levels else ([], [])

@@ -10,8 +10,9 @@ from spectrum_watch.gateway.history import recovered
 from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.changes import decode_attachment
 from spectrum_watch.gateway.history.database import Position, open_snapshot, read_position
-from spectrum_watch.gateway.history.level_indexer import REPEAT_WINDOW_COUNT, index_segments
+from spectrum_watch.gateway.history.level_indexer import index_segments
 from spectrum_watch.gateway.history.recovered import encode_page, store_map
+from spectrum_watch.gateway.history.sightings import REPEAT_WINDOW_COUNT
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol import replication
 from spectrum_watch.protocol.levels import get_window_size

@@ -73,12 +73,16 @@ class Attachment(msgspec.Struct, omit_defaults=True):
     truncation: api.TruncationOrder | None = None
     grouping_version: int = 1
     """Beside `licences`. From 2, a located part of a longer transmission is no hop, and an area
-    alert has its emission's start. A table of release 1.0.0 keeps 1, so that a rebuild issues the
-    same alerts and incident ids as that release did."""
+    alert has its emission's start. From 3, a hopping incident has an id that no alert has. A table
+    keeps its version, so that a rebuild issues the same alerts and ids as its release did."""
+    keeps_sightings: bool = False
+    """Beside `truncation`. After an order of release 1.1.0 or earlier, a carrier without recent
+    levels alerts again, also in a rebuilt index."""
 
 
 def encode_attachment(change_id: bytes = b"", **fields: Any) -> bytes:
     attachment = Attachment(6, change_id or secrets.token_bytes(16), **fields)
+    attachment.keeps_sightings = attachment.truncation is not None
     return compress(msgspec.msgpack.encode(attachment))
 
 

@@ -21,7 +21,11 @@ from spectrum_watch.gateway.history.database import (
 )
 from spectrum_watch.gateway.history.imported import Migration
 from spectrum_watch.gateway.history.incidents.tracker import read_head
-from spectrum_watch.gateway.history.licences import has_regrouped_claims, load_licensing
+from spectrum_watch.gateway.history.licences import (
+    has_grouping_version,
+    has_regrouped_claims,
+    load_licensing,
+)
 from spectrum_watch.gateway.history.pruning import delete_rows
 from spectrum_watch.gateway.history.sites import (
     read_site_data,
@@ -119,6 +123,8 @@ def load_position(reader: LogReader, database: sqlite3.Connection) -> Position:
         raise CorruptIndexError("the index belongs to another cluster")
     if (head := read_head(database)) and not head.has_durations and has_regrouped_claims(database):
         raise CorruptIndexError("release 1.0.0 has indexed a licence table of a later release")
+    if head and not head.has_hopping_keys and has_grouping_version(database, 3):
+        raise CorruptIndexError("an earlier release has indexed a licence table of this one")
     if (position is None or position.end_frame <= first_frame) and any(cut := reader.get_cut()):
         position = install_snapshot(reader, database, cut)
     if position is None or position.end_frame <= first_frame:

@@ -8,30 +8,29 @@ report claims nothing: it shows neither that the violator has stopped, nor that 
 import sqlite3
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
-from spectrum_watch.configuration import Band
 from spectrum_watch.formats.origins import Measured, locate_segment
-from spectrum_watch.gateway.errors import TruncatedError
-from spectrum_watch.gateway.history.database import decode_blob, encode_blob
 from spectrum_watch.gateway.history.detector import Listings, Violation
 from spectrum_watch.gateway.history.hop_length import count_hop_frames
 from spectrum_watch.gateway.history.licences import find_covered_end_frame, load_licensing
-from spectrum_watch.gateway.history.replay_scheduler import skip_maps
-from spectrum_watch.gateway.history.sites import read_regions, read_site_history
+from spectrum_watch.gateway.history.sightings import (
+    REPEAT_WINDOW_COUNT,
+    ChannelState,
+    Sighting,
+    is_continuous,
+    read_state,
+    write_state,
+)
+from spectrum_watch.gateway.history.sites import read_site_history
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area, compute_gaps_km
 from spectrum_watch.protocol.levels import (
     MAX_GAP_FRAME_COUNT,
-    REFRESH_WINDOW_COUNT,
     decode_report,
     get_window_size,
 )
 from spectrum_watch.protocol.records import MapRecord
-
-REPEAT_WINDOW_COUNT = 3 * REFRESH_WINDOW_COUNT
-"""A transmission alerts again after this many windows of other reports than its position."""
 
 
 class AreaClaim(NamedTuple):
@@ -43,20 +42,6 @@ class AreaClaim(NamedTuple):
     alert_count: int
     is_lasting: bool = False
     """It is as brief as a hop, but only a part of a longer transmission."""
-
-
-class _Sighting(NamedTuple):
-    """An outside position, measured before `end_frame`."""
-
-    end_frame: int
-    area: Area
-
-
-class _ChannelState(msgspec.Struct, array_like=True):
-    sightings: list[_Sighting]
-    """The recent ones of the channel's latest violating transmission, oldest first."""
-    is_latest: bool = True
-    """Whether the channel's latest report is the last of `sightings`, and has not expired."""
 
 
 class _Finding(NamedTuple):
@@ -162,13 +147,12 @@ def _judge_finding(
 ) -> tuple[range, bool]:
     """Update the channel's state. Return the claimed frames, and whether `finding` alerts."""
     channel, _, frames, area = finding
-    row = database.execute("SELECT data FROM area_states WHERE channel = ?", (channel,)).fetchone()
-    state = decode_blob(row[0], _ChannelState) if row else None
+    state = read_state(database, channel)
     if state and frames.stop <= state.sightings[-1].end_frame:
         return range(0), False
     if area is None:
-        if state and state.is_latest:
-            _write_state(database, channel, _ChannelState(state.sightings, is_latest=False))
+        if state and state.is_unfollowed:
+            write_state(database, channel, ChannelState(state.sightings, is_latest=False))
         return range(0), False
     sightings = _list_continued_sightings(reader, database, finding, state) if state else []
     if state:
@@ -178,13 +162,13 @@ def _judge_finding(
     band = reader.configuration.band
     if frame := find_covered_end_frame(database, band, channel, area, frames):
         frames = range(frame, frames.stop)
-    _write_state(database, channel, _ChannelState([*sightings, _Sighting(frames.stop, area)]))
+    write_state(database, channel, ChannelState([*sightings, Sighting(frames.stop, area)]))
     return frames, all(_are_distinct(item.area, area) for item in sightings)
 
 
 def _list_continued_sightings(
-    reader: LogReader, database: sqlite3.Connection, finding: _Finding, state: _ChannelState
-) -> list[_Sighting]:
+    reader: LogReader, database: sqlite3.Connection, finding: _Finding, state: ChannelState
+) -> list[Sighting]:
     """Return the recent sightings of this transmission, unless a licence has since covered it.
 
     A sighting that no report has followed stays recent, as across an outage.
@@ -193,68 +177,14 @@ def _list_continued_sightings(
     last = state.sightings[-1]
     first_frame = end_frame - REPEAT_WINDOW_COUNT * get_window_size(band)
     recent = [item for item in state.sightings if item.end_frame >= first_frame]
-    recent = recent or [last] * state.is_latest
-    gap = range(last.end_frame, finding.transmission_start_frame)
-    try:
-        if not recent or not _is_continuous(reader, database, channel, gap):
-            return []
-    except TruncatedError:  # No cut passes a sighting that `find_open_sighting` returns.
+    recent = recent or [last] * state.is_unfollowed
+    # A cut may have removed the maps from an expired sighting up to the transmission's start.
+    gap_end_frame = finding.frames.start if state.is_expired else finding.transmission_start_frame
+    if not recent or not is_continuous(reader, database, channel, state, gap_end_frame):
         return []
     if find_covered_end_frame(database, band, channel, last.area, range(last.end_frame, end_frame)):
         return []
     return recent
-
-
-def find_open_sighting(reader: LogReader, database: sqlite3.Connection, frames: range) -> int:
-    """Return the first sighting in `frames` that can continue after them, or else their end."""
-    end_frames = [frames.stop]
-    recent_frame = frames.stop - REPEAT_WINDOW_COUNT * get_window_size(reader.configuration.band)
-    for channel, state in _read_states(database):
-        frame = state.sightings[-1].end_frame
-        if (
-            frame in frames
-            and (state.is_latest or frame >= recent_frame)
-            and _is_continuous(reader, database, channel, range(frame, frames.stop))
-        ):
-            end_frames.append(frame)
-    return min(end_frames)
-
-
-def expire_sightings(database: sqlite3.Connection, band: Band, before_frame: int) -> None:
-    """At a truncation order, keep old sightings that no report has followed from continuing.
-
-    Otherwise one would hold back every cut while its channel is unobserved or unmeasured.
-    An outage has no reports, so it does not age a sighting.
-    """
-    recent_frame = skip_maps(database, before_frame, REPEAT_WINDOW_COUNT * get_window_size(band))
-    for channel, state in _read_states(database):
-        if state.is_latest and state.sightings[-1].end_frame < recent_frame:
-            _write_state(database, channel, _ChannelState(state.sightings, is_latest=False))
-
-
-def _read_states(database: sqlite3.Connection) -> list[tuple[int, _ChannelState]]:
-    rows = database.execute("SELECT channel, data FROM area_states")
-    return [(channel, decode_blob(data, _ChannelState)) for channel, data in rows]
-
-
-def _is_continuous(
-    reader: LogReader, database: sqlite3.Connection, channel: int, frames: range
-) -> bool:
-    """Return whether the live maps of `frames` show the channel idle for no longer than a slot gap.
-
-    The coordinator starts a new transmission after an outage or a failover, too.
-    """
-    regions, idle_count = read_regions(database), 0
-    for record in reader.iterate_records(frames.start, frames.stop):
-        is_observed = record.is_resolved and not regions.get_coverage(record).missing_receivers
-        idle_count = idle_count + 1 if is_observed and channel not in record.channels else 0
-        if idle_count > MAX_GAP_FRAME_COUNT:
-            return False
-    return True
-
-
-def _write_state(database: sqlite3.Connection, channel: int, state: _ChannelState) -> None:
-    database.execute("REPLACE INTO area_states VALUES (?, ?)", (channel, encode_blob(state)))
 
 
 def _are_distinct(first: Area, second: Area) -> bool:

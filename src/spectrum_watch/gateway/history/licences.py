@@ -29,8 +29,9 @@ from spectrum_watch.gateway.history.database import decompress, open_snapshot
 from spectrum_watch.gateway.maps import encode_json
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.location.geodesy import Area
+from spectrum_watch.protocol.records import FRAME_LIMIT
 
-GROUPING_VERSION = 2
+GROUPING_VERSION = 3
 PART_BYTES = 1 << 17
 """Well below the limit of an attachment, since a live map waits until its part is saved."""
 
@@ -134,6 +135,13 @@ def _iterate_loads(database: sqlite3.Connection, end_frame: int) -> Iterator[_La
         (end_frame,),
     ):
         yield msgspec.msgpack.decode(decompress(data), type=_LayoutAttachment)
+
+
+def has_grouping_version(database: sqlite3.Connection, min_version: int) -> bool:
+    """Return whether any indexed table has `min_version` or a later one."""
+    return any(
+        item.grouping_version >= min_version for item in _iterate_loads(database, FRAME_LIMIT)
+    )
 
 
 def has_regrouped_claims(database: sqlite3.Connection) -> bool:

@@ -13,8 +13,8 @@ from spectrum_watch.gateway.history.database import read_position
 from spectrum_watch.gateway.history.incidents.blocks import find_block
 from spectrum_watch.gateway.history.incidents.parts import merge_parts
 from spectrum_watch.gateway.history.incidents.settings import read_settings
-from spectrum_watch.gateway.history.level_indexer import REPEAT_WINDOW_COUNT, find_open_sighting
 from spectrum_watch.gateway.history.replay_scheduler import skip_maps
+from spectrum_watch.gateway.history.sightings import REPEAT_WINDOW_COUNT, find_open_sighting
 from spectrum_watch.gateway.history.strips import HOUR_MINUTES, STRIP_CHANNELS
 from spectrum_watch.gateway.worker import LogReader
 from spectrum_watch.protocol.levels import get_window_size

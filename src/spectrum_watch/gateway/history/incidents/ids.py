@@ -7,11 +7,15 @@ import sqlite3
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from spectrum_watch.configuration import Band
 from spectrum_watch.gateway.history.alerts import KEY_STEP
 from spectrum_watch.gateway.history.blocks import Key
 from spectrum_watch.gateway.history.incidents.settings import Settings
-from spectrum_watch.gateway.history.incidents.totals import HOP_CHANNEL, split_label
+from spectrum_watch.gateway.history.incidents.totals import HOP_CHANNEL
+from spectrum_watch.gateway.history.licences import load_licensing
 
+FIRST_HOPPING_NUMBER = 5_000_000
+"""No alert has such a number. Recovery can move a hopping incident's id away from its first hop."""
 UNQUEUED: Key = (0, 0)
 """The `delivery_key` of an incident that is not in the webhook's queue."""
 
@@ -39,12 +43,23 @@ def store_id(
     database.execute("REPLACE INTO incident_ids VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
 
 
-def create_key(database: sqlite3.Connection, label: int) -> Key:
-    """Return the frame and channel of `label`, as its live alert has, unless that id is taken."""
-    frame, number = split_label(label)
+def create_key(database: sqlite3.Connection, band: Band, anchor: Anchor) -> Key:
+    """Return the id of the anchor's live alert, unless that is taken or `anchor` is a hop."""
+    frame, number = anchor.frame, anchor.channel
+    licensing = load_licensing(database, band, frame) if anchor.is_hopping else None
+    if licensing and licensing.grouping_version >= 3:
+        number += FIRST_HOPPING_NUMBER
     while read_anchor(database, (frame, number)):
         number += KEY_STEP
     return frame, number
+
+
+def infer_anchor(key: Key) -> Anchor:
+    """Return the anchor for which another gateway has issued `key`."""
+    frame, number = key
+    if number >= FIRST_HOPPING_NUMBER:
+        return Anchor(number % KEY_STEP, frame, is_hopping=True)
+    return Anchor(number, frame)
 
 
 def read_anchor(database: sqlite3.Connection, key: Key) -> Anchor | None:

@@ -205,8 +205,10 @@ class IncidentTable:
         )
         frame, channel = split_label(label)
         if not (issued := ids.find_oldest_id(database, label)):
-            issued = ids.IssuedId(ids.create_key(database, label), self._log_frame, ids.UNQUEUED)
-            ids.store_id(database, issued, ids.Anchor(channel, frame, is_hopping), label)
+            anchor = ids.Anchor(channel, frame, is_hopping)
+            key = ids.create_key(database, self._band, anchor)
+            issued = ids.IssuedId(key, self._log_frame, ids.UNQUEUED)
+            ids.store_id(database, issued, anchor, label)
         frames = range(totals.start_frame, totals.end_frame)
         channels = range(channel, channel + 1) if is_hopping else totals.get_channel_range()
         state = actions.compute_state(database, found, frames, channels, is_hopping)

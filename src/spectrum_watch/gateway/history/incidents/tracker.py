@@ -53,6 +53,8 @@ class Head(msgspec.Struct, array_like=True):
     is_importing: bool = False
     has_durations: bool = False
     """Whether the stored actions have `duration_s`. Those of release 1.0.0 do not."""
+    has_hopping_keys: bool = False
+    """Whether its writer knew `grouping_version` 3. An earlier release drops this field."""
 
 
 def read_head(database: sqlite3.Connection) -> Head | None:
@@ -79,7 +81,7 @@ class IncidentTracker:
 
     def save(self) -> None:
         self._flush_parts()
-        self._head.block = self._pass.get_state()
+        self._head.block, self._head.has_hopping_keys = self._pass.get_state(), True
         self._database.execute(
             "REPLACE INTO incident_head VALUES (0, ?)", (encode_blob(self._head),)
         )
@@ -278,7 +280,7 @@ class IncidentTracker:
         database = self._database
         if ids.read_anchor(database, key):
             return ids.read_label(database, key)
-        anchor = ids.Anchor(key[1], key[0])
+        anchor = ids.infer_anchor(key)
         if (label := ids.locate_anchor(database, self._settings, anchor)) is not None:
             ids.store_id(database, ids.IssuedId(key, log_frame, ids.UNQUEUED), anchor, label)
         return label
