@@ -3,6 +3,10 @@
 import shutil
 from contextlib import closing
 
+import pytest
+
+from spectrum_watch.cli import backup
+from spectrum_watch.cli import settings as setting_commands
 from spectrum_watch.cluster import membership, settings
 from spectrum_watch.configuration import Cluster, NodeId, Role
 from spectrum_watch.holder.backup import create_backup, restore_backup
@@ -30,6 +34,30 @@ def test_moved_holder_stops_taking_part_without_tls(tmp_path):
             peer.send_hello(NodeId(Role.HOLDER, 1))
             assert "has moved" in peer.read_refusal()
         assert not server.peers
+
+
+@pytest.mark.parametrize(
+    "has_authority_key",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_replacement_on_another_host_stops_the_old_holder(tmp_path, monkeypatch, has_authority_key):
+    """The replacement's links spread its directory's settings."""
+    directory = create_tiny_cluster(tmp_path / "new").directory
+    old_machine = Cluster.load(shutil.copytree(directory, tmp_path / "old"))
+    if not has_authority_key:
+        (directory / "tls" / "authority.key").unlink()
+    monkeypatch.setattr(backup, "run_named_node", lambda *_: None)
+    monkeypatch.setattr(setting_commands, "RETRY_TIMEOUT_S", 0)
+    backup.replace_holder(directory, 0, "127.0.0.9")
+    spread = settings.read_settings(Cluster.load(directory))
+    assert SERVERS in spread
+    with (
+        run_in_thread(_HolderServer(old_machine, HOLDER, Recorder())),
+        Peer.connect(old_machine, HOLDER) as peer,
+    ):
+        peer.open_session(COORDINATOR)
+        peer.send(SettingUpdate(spread[SERVERS]))
+        assert "holder-0 has moved to 127.0.0.9" in peer.read_refusal()
 
 
 def test_restored_holder_starts_with_its_own_revocations_and_the_backups(tmp_path):

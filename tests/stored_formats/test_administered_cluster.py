@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 from bisect import bisect_right
-from contextlib import closing
+from contextlib import closing, nullcontext
 from itertools import accumulate
 from pathlib import Path
 
@@ -21,9 +21,11 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from spectrum_watch.api import IncidentPage
+from spectrum_watch.cli import evidence
 from spectrum_watch.cli.evidence import report_bundle
 from spectrum_watch.client.radio import Radio
 from spectrum_watch.configuration import Cluster, NodeId, Role
+from spectrum_watch.errors import InputError
 from spectrum_watch.formats.evidence import verify_bundle
 from spectrum_watch.gateway.credentials import TokenRegistry
 from spectrum_watch.gateway.history import incidents
@@ -138,8 +140,19 @@ def test_bundle_after_the_cut_is_authentic(expected):
 def test_verdict_names_a_signer_that_is_revoked(capsys):
     path, authority_path = SAMPLE / "sample.evidence.jsonl", SAMPLE / "tls" / "authority.crt"
     trust = Trust({"gateway-0": 2**40, "gateway-1": 1, "receiver-0": 2**40})
-    report_bundle(path, authority_path, None, True, trust=trust)
+    with pytest.raises(InputError, match="gateway-0 signed it with a revoked key"):
+        report_bundle(path, authority_path, None, True, trust=trust)
+    report_bundle(path, authority_path, None, True, trust=trust, allow_revoked=True)
     assert json.loads(capsys.readouterr().out)["revoked_signers"] == ["gateway-0"]
+
+
+@pytest.mark.parametrize("is_compared", [False, True])
+def test_revoked_holders_signatures_need_the_services_confirmation(monkeypatch, is_compared):
+    path, authority_path = SAMPLE / "sample.evidence.jsonl", SAMPLE / "tls" / "authority.crt"
+    monkeypatch.setattr(evidence, "_compare_with_service", lambda *_: is_compared)
+    trust = Trust({f"holder-{number}": 2**40 for number in range(5)})
+    with nullcontext() if is_compared else pytest.raises(InputError, match="with a revoked key"):
+        report_bundle(path, authority_path, object(), False, trust=trust)
 
 
 def record_history(cluster, subscriber, radios, target):

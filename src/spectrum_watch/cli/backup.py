@@ -13,7 +13,9 @@ from msgspec.structs import asdict
 from spectrum_watch.cli.cluster import check_hosts
 from spectrum_watch.cli.fleet import describe_change
 from spectrum_watch.cli.options import ClusterArgument, TokenOption, console, show_progress
+from spectrum_watch.cli.servers import move_servers
 from spectrum_watch.cli.tables import format_ids
+from spectrum_watch.cluster.authority import has_authority_key
 from spectrum_watch.cluster.files import lock_configuration, lock_directory
 from spectrum_watch.cluster.supervisor import run_named_node
 from spectrum_watch.configuration import Cluster, Configuration, Endpoint, NodeId, Role
@@ -94,8 +96,11 @@ def replace_holder(
             f"{data_directory} has a map log: start it with `spectrum-watch node`, or move it away"
         )
     if host not in (None, cluster.configuration.holders[holder].host):
-        with lock_configuration(directory):
-            _move_holder(Cluster.load(directory), holder, str(host))
+        if has_authority_key(cluster):  # Only a signed move keeps the old machine out.
+            move_servers([f"holder-{holder}"], str(host), None, directory, force=True)
+        else:
+            with lock_configuration(directory):
+                _move_holder(Cluster.load(directory), holder, str(host))
     console.print(f"Starting holder-{holder}. It copies the log from the other holders.")
     run_named_node(directory, f"holder-{holder}")
 
@@ -113,6 +118,7 @@ def _move_holder(cluster: Cluster, holder: int, host: str) -> None:
     document["holders"][holder]["host"] = host
     write_file(path, document.as_string().encode())
     print(f"Copy {path} to every server, and restart the coordinators and gateways, but no holder.")
+    print("This revokes nothing. Keep the old machine off until you have run `servers move` too.")
 
 
 def _report_undone_changes(cluster: Cluster, log_end: "LogEnd") -> None:

@@ -10,6 +10,7 @@ from spectrum_watch.cli.options import error_console, print_json
 from spectrum_watch.cli.queries import QUERY_TIMEOUT_S
 from spectrum_watch.cli.tables import describe_detection_limit, format_ids, replace_unprintable
 from spectrum_watch.client.subscriber import Subscriber
+from spectrum_watch.configuration import Role
 from spectrum_watch.errors import InputError
 from spectrum_watch.formats.evidence import Bundle, Manifest, RecordLine, verify_bundle
 from spectrum_watch.formats.log_range import Entry
@@ -28,6 +29,7 @@ def report_bundle(
     as_json: bool,
     allow_unsigned: bool = False,
     trust: Trust | None = None,
+    allow_revoked: bool = False,
 ) -> None:
     """Verify a bundle offline, and against the service if there is a `subscriber`."""
     with path.open("rb") as file:
@@ -59,6 +61,8 @@ def report_bundle(
     if _has_incident(manifest) and (authority_path or subscriber) and not is_incident_accepted:
         raise InputError("only its signature can verify an incident's bundle, with --authority")
     is_compared = subscriber is not None and _compare_with_service(bundle, subscriber)
+    if authority and trust and not allow_revoked:
+        _check_signers(path, authority, trust, is_compared=is_compared)
     if as_json:
         print_json(
             {
@@ -78,6 +82,16 @@ def report_bundle(
         )
     else:
         _print_verdict(bundle, is_compared=is_compared)
+
+
+def _check_signers(path: Path, authority: Authority, trust: Trust, *, is_compared: bool) -> None:
+    """Holders vouch only for records, which the service can confirm instead."""
+    names = list_refused_names(authority.signers, Trust(trust.revoked_before))
+    if names := [name for name in names if not (is_compared and name.startswith(Role.HOLDER))]:
+        raise InputError(
+            f"{path} is not proven authentic: {', '.join(names)} signed it with a revoked key. "
+            "If no such key was stolen, give --allow-revoked"
+        )
 
 
 def _has_incident(manifest: Manifest) -> bool:

@@ -38,6 +38,8 @@ def watch_maps(
 def show_status(subscriber: Subscriber, as_json: JsonOption = False) -> None:
     """Show the latest map, the fleet's margin, latency, and each holder's disk."""
     report = subscriber.get_status()
+    problems = report.problems + subscriber.list_certificate_problems()
+    report.problems = list(dict.fromkeys(problems))
     if as_json:
         print_json(report)
     else:

@@ -57,6 +57,12 @@ def verify_path(
             help="Accept a file without a signature, and unsigned frames that the service has.",
         ),
     ] = False,
+    allow_revoked: Annotated[
+        bool,
+        typer.Option(
+            "--allow-revoked", help="Accept signatures of revoked keys that were never stolen."
+        ),
+    ] = False,
     cluster_directory: ClusterOption = None,
     url: UrlOption = None,
     token: TokenOption = None,
@@ -81,7 +87,7 @@ def verify_path(
         ):
             authority = authority or _find_authority(cluster_directory)
             trust = read_known_trust(Cluster.load(cluster_directory)) if cluster_directory else None
-            report_bundle(path, authority, client, as_json, allow_unsigned, trust)
+            report_bundle(path, authority, client, as_json, allow_unsigned, trust, allow_revoked)
         return
     (print_json if as_json else print_summary)(summary)
     if summary.agreement and summary.agreement.match_rate_over_contributors < MIN_MATCH_RATE:

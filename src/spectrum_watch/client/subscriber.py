@@ -54,6 +54,7 @@ __all__ = [
 READ_TIMEOUT_S = 5.0
 CHANGE_TIMEOUT_S = 60.0
 MAX_RETRY_DELAY_S = 2.0
+PROBE_TIMEOUT_S = 1.0
 UNCERTAIN_NOTE = "; an attempt was not answered or confirmed, so the change may have been saved"
 
 T = TypeVar("T")
@@ -133,6 +134,27 @@ class Subscriber:
 
     def get_status(self) -> ClusterStatus:
         return self._get_report("/v1/status", ClusterStatus)
+
+    def list_certificate_problems(self) -> list[str]:
+        """Return those of the gateways other than the one that answered last. Each is asked once.
+
+        A gateway's status has only its own, and a request skips a gateway that it cannot verify.
+        """
+        problems, index = [], self._url_index % len(self._urls)
+        for url in self._urls[:index] + self._urls[index + 1 :]:
+            request = self._client.build_request("GET", f"{url}/v1/status", timeout=PROBE_TIMEOUT_S)
+            try:
+                response = self._send_request(self._client, url, request, stream=False)
+                report = msgspec.json.decode(response.content, type=ClusterStatus)
+            except AttemptError as error:
+                if error.is_unverified:
+                    problems.append(f"a gateway's certificate cannot be verified: {error}")
+            except (RequestRefusedError, msgspec.DecodeError):
+                continue
+            else:
+                prefix = f"gateway-{report.gateway}: its certificate"
+                problems += [item for item in report.problems if item.startswith(prefix)]
+        return problems
 
     def get_fleet(self) -> Fleet:
         return self._get_report("/v1/fleet", Fleet)
