@@ -11,9 +11,10 @@ import numpy as np
 import pytest
 
 from spectrum_watch.errors import ProtocolError
+from spectrum_watch.recovery.covariance.query import decode_any_query
 from spectrum_watch.recovery.pursuit import LocalPursuit
 from spectrum_watch.recovery.query import HEADER_FIELD_COUNT, Query, State
-from spectrum_watch.recovery.sums import sum_payloads
+from spectrum_watch.recovery.sums import describe_answer, sum_payloads
 from tests.protocol.fuzzing import mutate_bytes
 
 CASE_COUNT = 600
@@ -40,6 +41,23 @@ def damage_query(random, query):
     index = random.randrange(random.choice([HEADER_FIELD_COUNT, len(words)]))
     words[index] = random.choice([0, 1, 15, 64, 65, 255, 256, 512, 513, 32_768, 65_535])
     return words.tobytes()
+
+
+@pytest.mark.parametrize("shape", SHAPES, ids=str)
+def test_aggregator_accepts_the_queries_and_layouts_of_the_decoder(shape):
+    random = Random(1)
+    for index in range(CASE_COUNT):
+        query = generate_query(random, *shape).encoded
+        query = damage_query(random, query) if index % 2 else query
+        try:
+            decoded = decode_any_query(query)
+        except ProtocolError:
+            with pytest.raises(ProtocolError):
+                describe_answer(query)
+        else:
+            answer_format, _, scan_count = describe_answer(query)
+            assert (*answer_format[:3], scan_count) == decoded.layout
+            assert answer_format[3] == decoded.rice_bits
 
 
 def generate_values(random, matrix):

@@ -6,6 +6,7 @@ import pytest
 
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.query import MAX_WEIGHT, REPORT_SCAN, Query, State
+from spectrum_watch.recovery.statistics import Shape
 from spectrum_watch.recovery.sums import ScoreSum, decode_sum, sum_payloads
 
 QUERY = Query((1, 2, 3), (4,), (State(0b011, 0b1111), State(0b001, REPORT_SCAN)), 3 * 256, 3)
@@ -98,6 +99,19 @@ def test_votes_of_any_density_survive_encoding(band, answers, add_answers, densi
     votes *= generator.random(len(votes)) < density
     total = ScoreSum((1 << 4000) - 1, one.moments, votes, one.levels * 4000)
     np.testing.assert_array_equal(decode_sum(band.shape, QUERY, *describe_sum(total)).votes, votes)
+
+
+@pytest.mark.parametrize("channel_count", [9, 63, 64, 65, 1001])
+@pytest.mark.parametrize("density", [0.1, 1])
+def test_last_votes_survive_encoding_for_any_channel_count(
+    answers, add_answers, channel_count, density
+):
+    one, shape = add_answers(answers[:1])[0], Shape(8, channel_count)
+    size = QUERY.layout.scan_count * channel_count
+    votes = 300 * (np.random.default_rng(0).random(size) < density).astype(np.uint32)
+    votes[-1] = 511
+    total = ScoreSum(0b111, one.moments, votes, one.levels * 3)
+    np.testing.assert_array_equal(decode_sum(shape, QUERY, *describe_sum(total)).votes, votes)
 
 
 @pytest.mark.parametrize("count", [1, 2, 4000])

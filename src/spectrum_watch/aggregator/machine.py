@@ -38,9 +38,9 @@ from spectrum_watch.protocol.fusion import (
 from spectrum_watch.protocol.levels import LevelAnswer, LevelQuery
 from spectrum_watch.protocol.machine import StateMachine
 from spectrum_watch.protocol.replication import NO_EPOCH
-from spectrum_watch.recovery.covariance.query import decode_any_query
 from spectrum_watch.recovery.kernels.algebra import Integers
 from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.sums import describe_answer
 
 IDLE_REQUEST_PERIOD_S = 0.25
 """A link without tasks gets a request this often, which carries the progress and measures it."""
@@ -214,7 +214,7 @@ class Aggregator(StateMachine):
 
     def _accept_orders(self, solver: NodeId, message: Orders, now: float) -> None:
         for order in message.orders:
-            if bool(order.query and decode_any_query(order.query)) != (order.frame_count == 1):
+            if bool(order.query and describe_answer(order.query)) != (order.frame_count == 1):
                 raise ProtocolError(f"task {order.task_id} needs one frame and a query, or neither")
         self._acknowledgement_times.setdefault(solver, now + self._acknowledgement_s)
         if self._latest_orders.get(solver, message).generation != message.generation:

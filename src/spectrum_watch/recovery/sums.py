@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.covariance.query import AnyQuery, decode_any_query
 from spectrum_watch.recovery.kernels.sum_coding import MALFORMED, add_encoded_sum, encode_votes
-from spectrum_watch.recovery.kernels.sums import AnswerFormat, add_answers
+from spectrum_watch.recovery.kernels.sums import AnswerFormat, add_answers, measure_query
 from spectrum_watch.recovery.query import (
     MAX_COARSE_CODE,
     MAX_LEVEL_CODE,
@@ -91,7 +91,7 @@ def sum_payloads(
 
     Returns the sum of the well-formed answers, if any, and the receiver ids of the others.
     """
-    answer_format, moment_count, scan_count = _describe_answer(query)
+    answer_format, moment_count, scan_count = describe_answer(query)
     moments = np.zeros(moment_count, np.uint64)
     votes = np.zeros((scan_count, shape.channel_count), np.uint32)
     senders = np.fromiter(chain(answers, map(len, answers.values())), np.int64, 2 * len(answers))
@@ -105,19 +105,24 @@ def sum_payloads(
     return total if contributors else None, malformed
 
 
+@lru_cache(maxsize=256)
+def describe_answer(query: bytes) -> tuple[AnswerFormat, int, int]:
+    """Return the format of the answers to `query`, their moment count and their scan count.
+
+    Raise as `decode_any_query` does, which takes twenty times as long.
+    """
+    answer_format, scan_count = measure_query(query)
+    if scan_count < 0:  # A covariance query, or a malformed one.
+        decoded = decode_any_query(query)
+        coarse_count, level_count, precise_count, scan_count = decoded.layout
+        answer_format = coarse_count, level_count, precise_count, decoded.rice_bits
+    return answer_format, answer_format[0] + sum(answer_format[:3]) + scan_count, scan_count
+
+
 def _join_contributors(first: int, second: int) -> int:
     if overlap := first & second:
         raise ProtocolError(f"receiver {overlap.bit_length() - 1} is in both merged sums")
     return first | second
-
-
-@lru_cache(maxsize=256)
-def _describe_answer(query: bytes) -> tuple[AnswerFormat, int, int]:
-    """Return the format of the answers to `query`, their moment count and their scan count."""
-    decoded = decode_any_query(query)
-    coarse_count, level_count, precise_count, scan_count = decoded.layout
-    answer_format = coarse_count, level_count, precise_count, decoded.rice_bits
-    return answer_format, coarse_count + sum(decoded.layout), scan_count
 
 
 @lru_cache(maxsize=512)

@@ -1,7 +1,7 @@
 """The compiled receiver step. `query.py` defines the formats that it reads and writes.
 
 Exact terms use float32 columns and float64 arithmetic. No kernel checks bounds, so every index
-comes from a query that `_measure_answer` has accepted.
+comes from a query that `measure_answer` has accepted.
 """
 
 import math
@@ -137,9 +137,11 @@ def write_pursuit_answer(
 ) -> int:
     keep_loops_compact()
     channel_count, projection_count = columns.shape
-    level_offset, precise_offset, size = _measure_answer(words, projection_count, channel_count)
-    if size < 0 or len(values) != projection_count:
+    layout = measure_answer(words, projection_count, channel_count)
+    if layout[0] < 0 or len(values) != projection_count:
         return -1
+    level_offset, precise_offset = layout[0], layout[0] + 2 * layout[1]
+    size = precise_offset + 3 * layout[2]
     ordered, unordered, states = split_query(words)
     _prefetch_candidates(words, len(ordered) + len(unordered), columns, sketches)
     depth = coarse_offset = last = len(ordered)
@@ -261,10 +263,10 @@ def is_member(state: Words, index: int) -> bool:
 
 
 @compile_leaf
-def _measure_answer(
+def measure_answer(
     words: Words, projection_count: int, channel_count: int
-) -> tuple[int, int, int]:
-    """Return the offsets of the levels, precise terms and scans, or -1 for a malformed query."""
+) -> tuple[int, int, int, int]:
+    """Return the fields of the query's `Layout`, which are -1 if it is malformed."""
     keep_loops_compact()
     if not (
         len(words) >= HEADER_FIELD_COUNT
@@ -277,7 +279,7 @@ def _measure_answer(
         and len(words) - HEADER_FIELD_COUNT - words[0] - words[1]
         == words[2] * ((words[0] + 31) // 16)
     ):
-        return -1, -1, -1
+        return -1, -1, -1, -1
     ordered, unordered, states = split_query(words)
     is_valid = True
     for index in range(len(ordered) + len(unordered)):
@@ -299,8 +301,8 @@ def _measure_answer(
             scan_count += 1
     size = coarse_count + 2 * level_count + 3 * precise_count
     if not is_valid or size > MAX_TERM_BYTE_COUNT or scan_count > MAX_SCAN_COUNT:
-        return -1, -1, -1
-    return coarse_count, coarse_count + 2 * level_count, size
+        return -1, -1, -1, -1
+    return coarse_count, level_count, precise_count, scan_count
 
 
 @compile_inline

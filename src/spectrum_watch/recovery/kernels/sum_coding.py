@@ -1,8 +1,10 @@
 """Compiled encoding of a sum's votes. `sums.py` defines the format."""
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 
 from spectrum_watch.recovery.kernels.algebra import Bytes, compile_entry_point
+from spectrum_watch.recovery.kernels.simd import load_vector, pack_mask
 from spectrum_watch.recovery.kernels.sums import Moments, Votes
 
 MALFORMED, OUT_OF_RANGE = 1, 2
@@ -23,14 +25,19 @@ def encode_votes(votes: Votes) -> Bytes:
     for index in range(len(votes) if is_dense else 0):
         output[1 + index] = votes[index] & 255
     size, previous = 1 + is_dense * len(votes), 0
-    for index in range(len(votes)):
-        remainder = int(votes[index] >> shift)
-        while remainder:
-            gap = min(index - previous, 255)
-            previous += gap
-            value = min(remainder, 255) if previous == index else 0
-            output[size], output[size + 1] = gap, value
-            size, remainder = size + 2, remainder - value
+    for start in range(0, len(votes), 64):
+        mask = (1 << (len(votes) & 63)) - 1
+        if start + 64 <= len(votes):
+            mask = pack_mask(load_vector(votes, start, 64) >= 1 << shift)
+        while mask:
+            index, mask = start + trailing_zeros(mask), mask & mask - 1
+            remainder = int(votes[np.uint64(index)] >> shift)
+            while remainder:
+                gap = min(index - previous, 255)
+                previous += gap
+                value = min(remainder, 255) if previous == index else 0
+                output[np.uint64(size)], output[np.uint64(size + 1)] = gap, value
+                size, remainder = size + 2, remainder - value
     return output[:size]
 
 

@@ -11,7 +11,8 @@ from spectrum_watch.recovery.kernels.algebra import (
     compile_entry_point,
     compile_leaf,
 )
-from spectrum_watch.recovery.query import MAX_WEIGHT, MIN_WEIGHT
+from spectrum_watch.recovery.kernels.answers import measure_answer
+from spectrum_watch.recovery.query import MAX_ORDERED_COUNT, MAX_WEIGHT, MIN_WEIGHT
 
 Moments = NDArray[np.uint64]
 Votes = NDArray[np.uint32]
@@ -19,8 +20,16 @@ AnswerFormat = tuple[int, int, int, int]
 """The counts of coarse codes, levels and precise codes, and the Rice parameter."""
 
 _BATCH_PROPOSAL_COUNT = 5
-_BATCH_BIT_COUNT = 48
-"""With MAX_RICE_BITS and a stop bit, no shift reaches 64."""
+
+
+@compile_entry_point
+def measure_query(query: bytes) -> tuple[AnswerFormat, int]:
+    """Return the answers' format and scan count. That count is -1 if `decode_query` would raise."""
+    if len(query) % 2:
+        return (0, 0, 0, 0), -1
+    words = np.frombuffer(query, np.uint16)
+    layout = measure_answer(words, MAX_ORDERED_COUNT + 1, 2**16)
+    return (layout[0], layout[1], layout[2], words[4] + 0 if layout[0] >= 0 else 0), layout[3]
 
 
 @compile_entry_point
@@ -95,18 +104,17 @@ def _add_proposals(data: Bytes, rice_bits: int, sign: int, votes: Votes) -> tupl
     remainder_mask = (1 << rice_bits) - 1
     while True:
         # Short codes share one load, whose latency would otherwise dominate.
-        bits, length = _peek_bits(data, position) & (1 << _BATCH_BIT_COUNT) - 1, 0
+        bits, length = _peek_bits(data, position), 0
         for _ in range(_BATCH_PROPOSAL_COUNT):
-            quotient = trailing_zeros(bits)
-            remainder, rest = bits >> (quotient + 1 & 63), bits >> (quotient + 1 + rice_bits & 63)
-            following = channel + (quotient << rice_bits | remainder & remainder_mask) + 1
-            if not rest or following >= len(votes):
+            # Clearing a code's bits, unlike shifting them out, need not wait for their count.
+            stop, rest = trailing_zeros(bits), bits & (bits ^ -bits) << rice_bits
+            gap = stop - length << rice_bits | bits >> (stop + 1 & 63) & remainder_mask
+            if not rest or channel + gap + 1 >= len(votes):
                 break
-            excess = trailing_zeros(rest)
-            channel, weight, bits = following, MIN_WEIGHT + excess, rest >> excess + 1
+            channel, length, bits = channel + gap + 1, trailing_zeros(rest) + 1, rest & rest - 1
+            weight = MIN_WEIGHT + length - stop - rice_bits - 2
             votes[np.uint64(channel)] += sign * weight
             square_sum += weight * weight
-            length += quotient + rice_bits + excess + 2
         position += length
         if length:
             continue
