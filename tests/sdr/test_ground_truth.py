@@ -3,6 +3,7 @@
 The ground truth is the noiseless signal's power in each channel, by one FFT of the frame alone.
 """
 
+import itertools
 from random import Random
 from typing import NamedTuple
 
@@ -230,10 +231,57 @@ def test_overload_of_an_adjacent_frame_spoils_nothing(storage, frame):
     assert list(radio.detect_powers(components)) == [1000]
 
 
-@pytest.mark.xfail(strict=True, reason="docs/sdr.md#limits")
 def test_burst_adjacent_to_a_strong_carrier_stays_in_its_frame():
     radio = Radio(2.4e6, 468.75, 10, is_shared=True)
     unit = radio.get_noise_power(0.001) ** 0.5
     samples = 300 * radio.create_tone(1000) + 300 * radio.create_tone(1001) * (radio.indices < 0)
     components = (unit * samples + radio.create_noise(0.001)).view(np.float64)
     assert list(radio.detect_powers(components)) == [1000]
+
+
+def create_modulated_carrier(radio, channel, channel_count):
+    """Return noise of unit power per channel, which fills the channels up to `channel`."""
+    offsets = radio.generator.uniform(0.6 - channel_count, 0.4, 6 * channel_count)
+    phases = np.exp(2j * np.pi * radio.generator.random(len(offsets)))
+    return phases @ [radio.create_tone(channel + offset) for offset in offsets] / 6**0.5
+
+
+def count_leaking_bursts(radio, carrier, channel):
+    """Return how many bursts of the adjacent frames add a channel above `carrier`'s `channel`."""
+    unit, noise, count = radio.get_noise_power(1e-4) ** 0.5, radio.create_noise(1e-4), 0
+    for carrier_db in 25, 35, 50, 65:
+        samples = 10 ** (carrier_db / 20) * unit * carrier + noise
+        expected = radio.detect_powers(samples.view(np.float64))
+        for burst_db, distance, frame in itertools.product((25, 45, 65), (1, 2), (-1, 1)):
+            burst = 10 ** (burst_db / 20) * unit * radio.create_tone(channel + distance)
+            burst *= radio.indices // radio.frame_size == frame
+            listed = radio.detect_powers((samples + burst).view(np.float64))
+            count += any(item > channel for item in listed.keys() - expected.keys())
+    return count
+
+
+@pytest.mark.parametrize("setup", [(2.4e6, 468.75, 10), (1.024e6, 1000, 20), (2.4e6, 12_500, 10)])
+@pytest.mark.parametrize("is_modulated", [False, True])
+def test_bursts_of_adjacent_frames_add_no_channel_beside_a_carrier(setup, is_modulated):
+    radio = Radio(*setup, is_shared=True)
+    carrier = create_modulated_carrier(radio, 40, 1) if is_modulated else radio.create_tone(40.2)
+    assert count_leaking_bursts(radio, carrier, 40) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/receiver/burst-beside-a-carrier.md"
+)
+def test_bursts_of_adjacent_frames_add_no_channel_beside_wide_carriers():
+    radio = Radio(2.4e6, 468.75, 10, is_shared=True)
+    for _ in range(8):
+        assert count_leaking_bursts(radio, create_modulated_carrier(radio, 40, 8), 40) == 0
+
+
+@pytest.mark.parametrize("distance", [1, 2])
+@pytest.mark.parametrize("start", [0, 16_320])
+def test_burst_at_an_end_of_the_frame_is_listed_beside_a_carrier(distance, start):
+    radio = Radio(2.4e6, 468.75, 10, is_shared=True)
+    envelope = np.sin(np.pi * ((radio.indices - start) / 7680).clip(0, 1)) ** 0.5
+    samples = 300 * radio.create_tone(1000) + 100 * envelope * radio.create_tone(1000 + distance)
+    samples = radio.get_noise_power(0.001) ** 0.5 * samples + radio.create_noise(0.001)
+    assert {1000, 1000 + distance} <= radio.detect_powers(samples.view(np.float64)).keys()

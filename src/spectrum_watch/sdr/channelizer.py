@@ -7,7 +7,8 @@ lies.
 Every sample of the frame has the same weight, so the segments at its ends reach into the adjacent
 frames. Those segments are transformed twice. Whole, they leak no power between channels. Cut at
 the frame's ends, they leak none between frames. A channel has the smaller of the two powers.
-A carrier that continues across the cut would leak into the second, so it is taken out before.
+A carrier that continues across the cut would leak into the second, so it is taken out before
+(`carrier_fit.py`).
 See journal/decisions/receiver/sdr-projection.md and sdr-frame-boundaries.md.
 """
 
@@ -23,6 +24,7 @@ from scipy.ndimage import maximum_filter1d
 from spectrum_watch.configuration import Band
 from spectrum_watch.errors import InputError
 from spectrum_watch.recovery.kernel_cache import compile_cached
+from spectrum_watch.sdr.carrier_fit import Bins, Cut, fit_carriers
 from spectrum_watch.sdr.clipping import Clipping, measure_clipping
 from spectrum_watch.sdr.samples import Components, Tuning
 
@@ -42,7 +44,6 @@ MIN_CARRIER_RATIO = 30
 """Over the median bin. The cut of a weaker carrier leaks less than the noise."""
 
 Powers = NDArray[np.float64]
-Bins = NDArray[np.complex64]
 
 
 class Spectrum(NamedTuple):
@@ -55,8 +56,8 @@ class Spectrum(NamedTuple):
     peak_power: float
     """That of the strongest bin, including the DC spike."""
     clipping: Clipping
-    frame_powers: Powers
-    """Each channel's power without the samples of the adjacent frames."""
+    frame_half_powers: Powers
+    """`half_powers` without the samples of the adjacent frames."""
 
     @property
     def powers(self) -> Powers:
@@ -158,7 +159,7 @@ class Channelizer:
             self._mirrored_weights @ bin_powers,
             float(bin_powers.max()),
             Clipping(share, distortion_power / full_scale**2),
-            frame_halves.reshape(2, -1).sum(axis=0) / self.frame_share,
+            frame_halves.reshape(2, -1) / self.frame_share,
         )
 
     def _transform_segments(
@@ -176,18 +177,28 @@ class Channelizer:
         _add_powers(references[self._is_reference_inner], whole)
         _add_powers(references[self._is_reference_inner], cut)
         powers = abs(references).astype(np.float64) ** 2
-        is_strong = powers > MIN_CARRIER_RATIO * np.median(powers[:, :: 1 + len(whole) // 1000])
+        noise_power = float(np.median(powers[:, :: 1 + len(whole) // 1000]))
+        is_strong = powers > MIN_CARRIER_RATIO * noise_power
         is_carrier = maximum_filter1d(is_strong, 2 * MAIN_LOBE_BINS + 1, mode="wrap")
         bins = self._transform_segments(components, self._cut_starts, midpoint)
         _add_powers(bins, whole)
-        for row, (low, _), share in zip(bins, self._cuts, self._cut_shares, strict=True):
+        removed = []
+        for row, (low, _) in zip(bins, self._cuts, strict=True):
             carriers = np.flatnonzero(is_carrier[0 if low else -1])
-            cut[carriers] += share * abs(row[carriers].astype(complex)) ** 2
+            removed.append((carriers, row[carriers]))
             row[carriers] = 0
-        samples = scipy.fft.ifft(bins, overwrite_x=True)
-        for row, (low, high) in zip(samples, self._cuts, strict=True):
-            row[:low] = row[high:] = 0
-        _add_powers(scipy.fft.fft(samples, overwrite_x=True), cut)
+        bins = _cut_segments(bins, self._cuts)
+        for row, (low, high), share, (carriers, values) in zip(
+            bins, self._cuts, self._cut_shares, removed, strict=True
+        ):
+            reference, bounds = powers[0 if low else -1], Cut(low, high, len(row))
+            fitted = fit_carriers(carriers, values, row, reference, noise_power, bounds)
+            if fitted is not values:
+                unfitted = np.zeros((1, len(row)), np.complex64)
+                unfitted[0, carriers] = values - fitted
+                row += _cut_segments(unfitted, np.array([[low, high]]))[0]
+            cut[carriers] += share * abs(fitted.astype(complex)) ** 2
+        _add_powers(bins, cut)
 
     def _measure_clipping(self, components: Components) -> Clipping:
         if self._is_sparse:
@@ -196,6 +207,14 @@ class Channelizer:
             components.flags.writeable = False
         margin = 2 * self.margin_count  # Distortion there is cut off, like any other power.
         return measure_clipping(components[margin : len(components) - margin], self._interval_size)
+
+
+def _cut_segments(bins: Bins, cuts: NDArray[np.int64]) -> Bins:
+    """Overwrite each row of `bins`, and return it without the samples outside its row of `cuts`."""
+    samples = scipy.fft.ifft(bins, overwrite_x=True)
+    for row, (low, high) in zip(samples, cuts, strict=True):
+        row[:low] = row[high:] = 0
+    return np.asarray(scipy.fft.fft(samples, overwrite_x=True))
 
 
 def _choose_segment_size(band: Band, tuning: Tuning) -> int:

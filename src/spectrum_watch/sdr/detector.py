@@ -83,13 +83,9 @@ class Detector:
         floor = self._floor.estimate_medians(powers, self.threshold) / self._median
         floor = np.maximum(floor, spectrum.peak_power / DYNAMIC_RANGE)[band_slice]
         floor += spectrum.clipping.distortion_power / min(self._min_excess_ratio, 1)
-        # The I/Q image, and the phase noise of the adjacent channels.
-        sources = spectrum.mirrored_powers + np.convolve(powers, [1, 0, 1], "same")
-        own_powers = _remove_main_lobes(spectrum.half_powers) - self._leakage * sources
-        excess = np.minimum(
-            (own_powers[band_slice] - floor) / self._frame_share,
-            spectrum.frame_powers[band_slice] - floor,
-        )
+        own_powers = self._remove_leakage(spectrum.half_powers, spectrum.mirrored_powers)
+        frame_powers = self._remove_leakage(spectrum.frame_half_powers, 0.0)
+        excess = np.minimum((own_powers - floor) / self._frame_share, frame_powers - floor)
         min_excess = (self.threshold - 1) * floor
         indices = np.flatnonzero(excess > min_excess)
         return Detection(
@@ -98,6 +94,12 @@ class Detector:
             math.sqrt(self._dither_ratio * floor.max()),
             zlib.crc32(powers.data),
         )
+
+    def _remove_leakage(self, half_powers: Powers, mirrored_powers: Powers | float) -> Powers:
+        """Return the band's powers without the I/Q image, and without the adjacent channels' main
+        lobes and phase noise."""
+        sources = mirrored_powers + np.convolve(half_powers.sum(axis=0), [1, 0, 1], "same")
+        return (_remove_main_lobes(half_powers) - self._leakage * sources)[self._band_slice]
 
 
 def _remove_main_lobes(half_powers: Powers) -> Powers:
