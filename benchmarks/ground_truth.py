@@ -11,7 +11,8 @@ import argparse
 import multiprocessing
 import os
 from collections import defaultdict
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
 
@@ -56,6 +57,8 @@ class Conditions:
     """The excess noise in the rows that channel 0 uses most."""
     has_impulses: bool = False
     """Whether one row of each measurement has 25 dB more noise."""
+    is_scrambled: bool = False
+    """Whether the channels are in a random order, and each receiver's rows are rotated."""
 
 
 class Verdict(NamedTuple):
@@ -129,8 +132,9 @@ def judge_maps(conditions: Conditions, frame_count: int) -> Verdict:
     powers_db = generator.normal(powers_db, conditions.shadowing_db, (count, len(carriers)))
     frames = _generate_noise(conditions, matrices, generator, frame_count)
     frames += [generate_signal(carriers, powers_db) for _ in frames]
-    fleet = Fleet(matrices)
-    first_solutions = fleet.solve_stream(frames.astype(np.float32))
+    if (solve_frames := _create_solver(conditions, matrices)) is None:
+        return Verdict._make([0] * len(Verdict._fields))
+    first_solutions = solve_frames(frames)
     # The channels beside a carrier and at its image are the hardest for coherent matrices.
     idle = np.setdiff1d(np.arange(channel_count), carriers)
     related = np.intersect1d(idle, [carriers + 1, channel_count - 1 - carriers])
@@ -140,11 +144,34 @@ def judge_maps(conditions: Conditions, frame_count: int) -> Verdict:
             channel = generator.choice(related if len(related) and index % 2 else idle, 1)
             probes[index] = channel.item(), limit_db + PROBE_MARGIN_DB + generator.uniform(0, 2)
             frames[index] += generate_signal(channel, probes[index][1])
-    solutions = fleet.solve_stream(frames.astype(np.float32))
+    solutions = solve_frames(frames)
     occupied = set(carriers.tolist())
     verdicts = [_judge_map(item, occupied, None) for item in first_solutions]
     verdicts += [_judge_map(item, occupied, probes.get(i)) for i, item in enumerate(solutions)]
     return add_verdicts(verdicts)
+
+
+def _create_solver(
+    conditions: Conditions, matrices: NDArray[np.float32]
+) -> Callable[[NDArray[np.float64]], list[Solution]] | None:
+    """Return None if a receiver refuses its scrambled matrix."""
+    if not conditions.is_scrambled:
+        fleet = Fleet(matrices)
+        return lambda frames: fleet.solve_stream(frames.astype(np.float32))
+    generator = np.random.default_rng([conditions.world.seed, 6])
+    count, size, channel_count = matrices.shape
+    rotations = np.linalg.qr(generator.standard_normal((count, size, size))).Q
+    order = generator.permutation(channel_count)
+    fleet = Fleet((rotations @ matrices[:, :, order]).astype(np.float32))
+
+    def solve_frames(frames: NDArray[np.float64]) -> list[Solution]:
+        solutions = fleet.solve_stream((rotations @ frames[..., None])[..., 0].astype(np.float32))
+        for index, item in enumerate(solutions):
+            channels = tuple(order[list(item.occupancy.channels)].tolist())
+            solutions[index] = replace(item, occupancy=replace(item.occupancy, channels=channels))
+        return solutions
+
+    return None if any(item.defect for item in fleet.pursuits) else solve_frames
 
 
 def _generate_noise(
@@ -195,9 +222,11 @@ def main() -> None:
     parser.add_argument("--frame-count", type=int, default=8)
     parser.add_argument("--matrix-family", choices=FAMILIES)
     parser.add_argument("--workers", type=int, default=os.cpu_count())
+    parser.add_argument("--scramble", action="store_true", help="Shuffle channels, rotate rows.")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.world_count)
     worlds = [draw_conditions(seed, options.matrix_family) for seed in seeds]
+    worlds = [replace(item, is_scrambled=options.scramble) for item in worlds]
     threadpool_limits(1)
     compile_fusion_kernels()
     by_family = defaultdict(list)
@@ -208,16 +237,17 @@ def main() -> None:
             if verdict.idle_count or verdict.missed_count > 1:
                 print(conditions, verdict, flush=True)
     print(
-        "| Matrices | Worlds | Resolved maps | Carriers listed | Idle listings | Emitters missed "
-        "| Mean iterations |\n" + "|---" * 7 + "|"
+        "| Matrices | Accepted worlds | Resolved maps | Carriers listed | Idle listings "
+        "| Emitters missed | Mean iterations |\n" + "|---" * 7 + "|"
     )
     for family, verdicts in by_family.items():
-        total = add_verdicts(verdicts)
+        total, accepted_count = add_verdicts(verdicts), sum(map(any, verdicts))
         print(
-            f"| {family} | {len(verdicts)} | {total.resolved_count / total.frame_count:.0%} "
+            f"| {family} | {accepted_count} of {len(verdicts)} "
+            f"| {total.resolved_count / max(total.frame_count, 1):.0%} "
             f"| {total.listed_count / max(total.occupied_count, 1):.0%} | {total.idle_count} "
             f"| {total.missed_count} of {total.probe_count} "
-            f"| {total.iteration_count / total.frame_count:.1f} |"
+            f"| {total.iteration_count / max(total.frame_count, 1):.1f} |"
         )
 
 

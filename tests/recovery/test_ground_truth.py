@@ -17,7 +17,7 @@ from benchmarks.ground_truth import (
 from benchmarks.worlds import World
 from spectrum_watch.recovery import planner, pursuit
 from spectrum_watch.recovery.matrix import prepare_matrix
-from spectrum_watch.recovery.structure import analyze_structure
+from spectrum_watch.recovery.structure import analyze_matrix
 
 HEALTHY = {
     "carrier_count": 1,
@@ -113,8 +113,8 @@ def test_independent_entries_keep_the_plain_terms(family, shape):
         channel_count=shape[1],
     )
     for matrix in create_matrices(world):
-        structure = analyze_structure(prepare_matrix(matrix))
-        assert (structure.orthogonality, len(structure.profiles)) == (0, 0)
+        _, structure, defect = analyze_matrix(matrix)
+        assert (structure.orthogonality, len(structure.profiles), defect) == (0, 0, None)
 
 
 def solve_frame(matrices, gains, noise=1.0):
@@ -170,9 +170,6 @@ def test_isolated_carriers_behind_filters_are_listed_as_with_uncorrected_terms()
     assert result.channels == channels
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/fusion/unrecognized-correlations.md"
-)
 def test_rotated_leaking_sub_bands_list_no_idle_channel():
     world, generator = (
         World(1, 120, "leaking-sub-band", channel_count=512),
@@ -214,8 +211,10 @@ def test_noisy_radios_do_not_hide_deaf_ones():
 
 def hide_structure(monkeypatch):
     """New receivers answer as those of release 1.0.0 do: they find no structure."""
-    plain = analyze_structure(prepare_matrix(create_matrices(World(0, 1))[0]))
-    monkeypatch.setattr(pursuit, "analyze_structure", lambda _: plain)
+    plain = analyze_matrix(create_matrices(World(0, 1))[0])
+    monkeypatch.setattr(
+        pursuit, "analyze_matrix", lambda item, _: plain._replace(matrix=prepare_matrix(item))
+    )
 
 
 def solve_noisy_sub_band_with_plain_terms(monkeypatch, world, noise_db):
@@ -271,9 +270,6 @@ def test_strong_hopper_does_not_end_the_covariance_method():
     assert all(item.occupancy.is_covariance for item in solutions[45:])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/fusion/unrecognized-correlations.md"
-)
 def test_correlated_columns_in_any_order_list_no_idle_channel():
     """The channel between two carriers in phase wins, and no rule names its partners."""
     world, generator = World(1, 48, "filtered", channel_count=1024), np.random.default_rng(0)

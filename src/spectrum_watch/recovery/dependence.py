@@ -1,5 +1,7 @@
 """How far a matrix's idle terms are from independent. Every answer carries this as one code."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -27,7 +29,7 @@ def compute_dependence_code(
     raised if `whitening` gives idle terms uneven means, since other receivers may share those.
     Sub-bands and partners always count as strong dependence, and other structures as dependence.
     """
-    if structure.has_sub_bands or len(structure.partner_rules):
+    if structure.has_sub_bands or len(structure.partners):
         return MAX_COARSE_CODE
     channel_count, projection_count = columns.shape
     sample = np.arange(0, channel_count, -(-channel_count // _SAMPLE_COUNT))
@@ -40,7 +42,11 @@ def compute_dependence_code(
         dependence = max(dependence, _BLOCK_SIZE * mean)
     if len(structure.profiles) or (whitening is not None and _has_uneven_means(columns, whitening)):
         dependence = max(dependence, _UNEVEN_DEPENDENCE)
-    return round(min(dependence / _MAX_DEPENDENCE, 1) ** 0.5 * MAX_COARSE_CODE)
+    return _encode_dependence(dependence)
+
+
+def _encode_dependence(dependence: float) -> int:
+    return round(math.sqrt(min(dependence / _MAX_DEPENDENCE, 1)) * MAX_COARSE_CODE)
 
 
 def _has_uneven_means(columns: NDArray[np.float32], whitening: NDArray[np.float64]) -> bool:
@@ -52,6 +58,11 @@ def _has_uneven_means(columns: NDArray[np.float32], whitening: NDArray[np.float6
     attenuated = directions.T[:, gains < _MAX_ATTENUATED_GAIN * np.median(gains)]
     shares = ((columns @ attenuated) ** 2).sum(axis=1)
     return bool(shares.var() * len(gains) ** 2 > _MAX_EVEN_VARIANCE)
+
+
+def is_unstructured(code: int) -> bool:
+    """Return whether one matrix's `code` is lower than that of every structured matrix."""
+    return code < _encode_dependence(_UNEVEN_DEPENDENCE)
 
 
 def detect_dependence(square_sum: int, contributor_count: int) -> bool:

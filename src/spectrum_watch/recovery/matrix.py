@@ -95,8 +95,11 @@ def _mix_values(values: NDArray[np.floating]) -> NDArray[np.floating]:
     return np.asarray(spectrum.real - spectrum.imag)
 
 
-def prepare_matrix(matrix: NDArray[np.float32]) -> PreparedMatrix:
-    """Normalise the columns of an [M, N] matrix and whiten its rows if they are correlated."""
+def prepare_matrix(matrix: NDArray[np.float32], redundancy: float = 1.0) -> PreparedMatrix:
+    """Normalise the columns of an [M, N] matrix and whiten its rows if they are correlated.
+
+    `redundancy` is that of partners which follow no rule.
+    """
     if matrix.ndim != 2:
         raise InputError(f"a projection matrix must have 2 dimensions, not shape {matrix.shape}")
     shape = Shape(*matrix.shape)
@@ -110,7 +113,7 @@ def prepare_matrix(matrix: NDArray[np.float32]) -> PreparedMatrix:
     max_excess = 1.5 * shape.projection_count / shape.channel_count
     whitening = None
     # With partners, there are fewer independent columns. Whitening by so few would amplify noise.
-    is_correlated = spread > 1 + max_excess and (
+    is_correlated = spread > 1 + max_excess * redundancy and (
         spread > 1 + max_excess * find_partners(columns.astype(np.float32)).redundancy
     )
     if is_correlated:

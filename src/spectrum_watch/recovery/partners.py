@@ -59,15 +59,24 @@ def find_partners(columns: Columns) -> Partners:
     return Partners(rules, means.ravel()[ranking].astype(np.float64))
 
 
-def measure_partner_share(columns: Columns, rules: Integers) -> float:
-    """Return the energy that a typical unit column has outside the span of its partners, in the
-    part of the band where that is least."""
-    if not len(rules):
+def tabulate_partners(rules: Integers, channel_count: int) -> Integers:
+    """Return each rule's partner of each channel, with shape [rule, channel]."""
+    return np.asarray((rules[:, :1] + rules[:, 1:] * np.arange(channel_count)) % channel_count)
+
+
+def measure_partner_share(columns: Columns, partners: Integers, channels: Integers) -> float:
+    """Return the energy that the unit column of a typical one of `channels` has outside the span
+    of its `partners`, in the part of `channels` where that is least."""
+    if not len(partners):
         return 1.0
-    channels = _sample_channels(len(columns))[..., None]
-    partners = (rules[:, 0] + rules[:, 1] * channels) % len(columns)
-    indices = np.concatenate([partners, channels], axis=-1)
-    factors = np.linalg.qr(columns[indices].mT.astype(np.float64)).R
+    sample = channels[_sample_channels(len(channels))]
+    indices = np.stack([*partners[:, sample], sample], axis=-1)
+    is_unused = indices == sample[..., None]
+    is_unused[..., -1] = False
+    # An unused slot gets a dimension of its own, which is orthogonal to every column.
+    padding = is_unused[..., None] * np.eye(indices.shape[-1])
+    vectors = np.concatenate([columns[indices] * ~is_unused[..., None], padding], axis=-1)
+    factors = np.linalg.qr(vectors.mT).R
     return float(np.median(factors[..., -1, -1] ** 2, axis=1).min())
 
 

@@ -13,7 +13,7 @@ from spectrum_watch.errors import ProtocolError
 from spectrum_watch.recovery.coherence import compute_sketch_codes
 from spectrum_watch.recovery.covariance.answers import compute_storage_size
 from spectrum_watch.recovery.covariance.model import view_model
-from spectrum_watch.recovery.dependence import compute_dependence_code
+from spectrum_watch.recovery.dependence import compute_dependence_code, is_unstructured
 from spectrum_watch.recovery.kernels.answers import KernelArguments as KernelArguments
 from spectrum_watch.recovery.kernels.answers import (
     compute_max_answer_size,
@@ -25,10 +25,9 @@ from spectrum_watch.recovery.kernels.proposals import (
     get_packed_shape,
     pack_columns,
 )
-from spectrum_watch.recovery.matrix import prepare_matrix
-from spectrum_watch.recovery.query import MAX_SKETCH_COUNT
+from spectrum_watch.recovery.query import MAX_COARSE_CODE, MAX_SKETCH_COUNT
 from spectrum_watch.recovery.receiver_levels import encode_front_end
-from spectrum_watch.recovery.structure import analyze_structure
+from spectrum_watch.recovery.structure import analyze_matrix
 
 LOCAL_STEP_COUNT = 3
 OUTPUT_HEADROOM_BYTES = 1 << 16
@@ -58,7 +57,9 @@ class LocalPursuit:
         codes: NDArray[np.uint8] | None = None,
     ) -> None:
         """`codes`, which are slow to compute, are those of an instance with the same `matrix`."""
-        prepared = prepare_matrix(matrix)
+        skips_search = codes is not None and is_unstructured(codes.item(-1, 0))
+        prepared, structure, self.defect = analyze_matrix(matrix, skips_search)
+        """With a defect, the matrix may serve stored measurements, but no new ones."""
         self.shape = prepared.shape
         channel_count, projection_count = prepared.columns.shape
         packed_shape = get_packed_shape(channel_count, projection_count)
@@ -80,12 +81,12 @@ class LocalPursuit:
         pack_columns(exact, nibbles)
         # The kernels multiply by it from the left.
         whitening = np.empty((0, 0)) if prepared.whitening is None else prepared.whitening.T.copy()
-        structure = analyze_structure(prepared)
         self.codes = code_bytes.reshape(-1, MAX_SKETCH_COUNT)
         """Each channel's sketches, and then a row with the dependence and the front end's code."""
         if codes is None:
             self.codes[:-1] = compute_sketch_codes(exact)
-            self.codes[-1] = compute_dependence_code(exact, prepared.whitening, structure)
+            dependence = compute_dependence_code(exact, prepared.whitening, structure)
+            self.codes[-1] = MAX_COARSE_CODE if self.defect else dependence
         else:
             self.codes[:] = codes
         self._calibration_db = math.nan

@@ -37,9 +37,7 @@ from spectrum_watch.recovery.kernels.structured import (
     confirm_member,
     correlate_channel,
     equalize_residual,
-    get_partner,
 )
-from spectrum_watch.recovery.matrix import prepare_matrix
 from spectrum_watch.recovery.query import MAX_COARSE_CODE
 from spectrum_watch.recovery.statistics import (
     DEPENDENT_COLUMN_ENERGY,
@@ -48,7 +46,7 @@ from spectrum_watch.recovery.statistics import (
     Shape,
     compute_threshold,
 )
-from spectrum_watch.recovery.structure import analyze_structure
+from spectrum_watch.recovery.structure import analyze_matrix
 
 _FRAMES_PER_BATCH = 96
 _MIN_SINGULAR_VALUE = math.sqrt(DEPENDENT_COLUMN_ENERGY)
@@ -78,11 +76,11 @@ class Reference:
 
         def prepare_receiver(receiver: int) -> tuple[Floats | None, Structure]:
             try:
-                prepared = prepare_matrix(matrices[receiver])
+                prepared, structure, _ = analyze_matrix(matrices[receiver])
             except InputError as error:
                 raise InputError(f"receiver {receiver}: {error}") from error
             self.columns[receiver] = prepared.columns
-            return prepared.whitening, analyze_structure(prepared)
+            return prepared.whitening, structure
 
         with threadpool_limits(1), ThreadPoolExecutor(self.thread_count) as pool:
             results = list(pool.map(prepare_receiver, range(len(matrices))))
@@ -326,8 +324,8 @@ def _add_structured_terms(
         equalize_residual(structure, columns, support, residuals[index], floors[index])
         cosines = columns @ structure.scratch[EQUALIZED_ROW, :size].astype(np.float32)
         for member in support:
-            for rule in range(len(structure.partner_rules)):
-                partner = get_partner(structure, rule, member, channel_count)
+            for slot in range(len(structure.partners)):
+                partner = structure.partners[slot, member]
                 cosines[partner] = correlate_channel(structure, columns, partner, support)
         for member in support:
             cosines[member] = 0

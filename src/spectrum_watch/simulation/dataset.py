@@ -15,8 +15,9 @@ from numpy.typing import NDArray
 from spectrum_watch.coordinator.similarity import SimilarityIndex
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.bitmaps import iterate_bits
-from spectrum_watch.recovery.matrix import compute_fingerprint, prepare_matrix
+from spectrum_watch.recovery.matrix import compute_fingerprint
 from spectrum_watch.recovery.statistics import Shape
+from spectrum_watch.recovery.structure import analyze_matrix
 from spectrum_watch.simulation.scenarios import RadioArray
 
 
@@ -47,7 +48,8 @@ class Dataset:
 
         def inspect_matrix(receiver_id: int) -> bytes:
             try:
-                prepare_matrix(self.matrices[receiver_id])
+                if defect := analyze_matrix(self.matrices[receiver_id]).defect:
+                    raise InputError(defect)
             except InputError as error:
                 raise InputError(f"matrices.npy, receiver {receiver_id}: {error}") from None
             return compute_fingerprint(self.matrices[receiver_id])

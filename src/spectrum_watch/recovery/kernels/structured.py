@@ -64,8 +64,8 @@ class Structure(NamedTuple):
     """Whether there are several bands, and no column uses two."""
     concentration: float
     """The mean sum of a column's fourth powers if the matrix is sparse, and otherwise 0."""
-    partner_rules: Integers
-    """Rows of (offset, sign): channel n has the partner (offset + sign * n) modulo N."""
+    partners: Integers
+    """[slot, channel]: a partner, or the channel itself in an unused slot."""
     partner_share: float
     """A typical column's energy outside the span of its partners."""
     fitted: Integers
@@ -80,12 +80,6 @@ def compute_term_gain(orthogonality: float, fitted_fraction: float) -> float:
     """Return the inverse of an idle term's mean, with `fitted_fraction` of the columns fitted."""
     free_fraction = max(1 - fitted_fraction, 1e-9)
     return free_fraction / (free_fraction + orthogonality * fitted_fraction)
-
-
-@compile_inline
-def get_partner(structure: Structure, rule: int, channel: int, channel_count: int) -> int:
-    offset, sign = structure.partner_rules[rule, 0], structure.partner_rules[rule, 1]
-    return int((offset + sign * channel) % channel_count)
 
 
 @compile_leaf
@@ -135,8 +129,8 @@ def correlate_channel(
     """Return the cosine of `channel`, after `equalize_residual` for a fit without it."""
     keep_loops_compact()
     units, none, count = structure.scratch[_PARTNER_ROW:], structure.basis[:0], 0
-    for rule in range(len(structure.partner_rules)):
-        partner = get_partner(structure, rule, channel, len(columns))
+    for slot in range(len(structure.partners)):
+        partner = structure.partners[slot, channel]
         if partner != channel and find_value(fitted, partner) >= 0:
             count += _orthonormalize_column(columns[partner], none, units[:count], units[count]) > 0
     equalized = structure.scratch[EQUALIZED_ROW]
@@ -160,18 +154,22 @@ def compute_freedoms(structure: Structure, fitted_count: int) -> None:
 
 
 @compile_leaf
-def _list_chain(
-    structure: Structure, channel: int, fitted: Integers, channel_count: int, chain: Integers
-) -> int:
-    """List `channel` and the members that partners link to it in `chain`. Return their count."""
+def _list_chain(structure: Structure, channel: int, fitted: Integers, chain: Integers) -> int:
+    """List `channel` and the members that partners link to it in `chain`. Return their count.
+
+    A partner that is not fitted links two members too: idle channels on both of its sides can
+    together fit its emitter.
+    """
     keep_loops_compact()
     length, index = 1, 0
     chain[0] = channel
     while index < length:
-        for rule in range(len(structure.partner_rules)):
-            partner = get_partner(structure, rule, chain[index], channel_count)
-            if find_value(fitted, partner) >= 0 and find_value(chain[:length], partner) < 0:
-                chain[length], length = partner, length + 1
+        for slot in range(len(structure.partners)):
+            partner = structure.partners[slot, chain[index]]
+            for step in range(1 + len(structure.partners)):
+                other = structure.partners[step - 1, partner] if step else partner
+                if find_value(fitted, other) >= 0 and find_value(chain[:length], other) < 0:
+                    chain[length], length = other, length + 1
         index += 1
     return length
 
@@ -197,13 +195,11 @@ def confirm_member(
     if not energy:
         return 0.0, 1.0
     copy_row(omitted, residual)
-    count, rule_count, basis = 0, len(structure.partner_rules), structure.basis[: len(fitted)]
+    count, slot_count, basis = 0, len(structure.partners), structure.basis[: len(fitted)]
     chain = scratch[_CHAIN_ROW].view(np.int64)
-    length = _list_chain(structure, channel, fitted, len(columns), chain)
-    for index in range(length * rule_count):  # Fit the chain's other partners too.
-        partner = get_partner(
-            structure, index % rule_count, chain[index // rule_count], len(columns)
-        )
+    length = _list_chain(structure, channel, fitted, chain)
+    for index in range(length * slot_count):  # Fit the chain's other partners too.
+        partner = structure.partners[index % slot_count, chain[index // slot_count]]
         if find_value(fitted, partner) < 0 and count < size:
             unit = units[count]
             scale = _orthonormalize_column(columns[partner], basis, units[:count], unit)
@@ -231,7 +227,7 @@ def confirm_member(
             compute_logarithmic_term(share, freedom / row_weight, size) / size
         ), chain_share
     term = size * multiply_rows(scratch[EQUALIZED_ROW], column) ** 2
-    if len(structure.partner_rules):  # The partners leave less of the column than chance would.
+    if len(structure.partners):  # The partners leave less of the column than chance would.
         term = size * freedom * multiply_rows(scratch[EQUALIZED_ROW], change) ** 2 / energy
     return math.sqrt(
         min(term, 1 + (term - 1) / measure_widening(structure, size)) / size

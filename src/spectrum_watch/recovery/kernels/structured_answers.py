@@ -31,7 +31,6 @@ from spectrum_watch.recovery.kernels.structured import (
     confirm_member,
     correlate_channel,
     equalize_residual,
-    get_partner,
     has_logarithmic_terms,
     measure_widening,
 )
@@ -180,7 +179,7 @@ def write_worst_channel(
     efficiency = size / (size + _EQUALIZING_COST * len(structure.profiles))
     if structure.is_disjoint or len(structure.profiles) == 1:
         efficiency = 1.0
-    max_term = efficiency * (max_term - len(structure.partner_rules))
+    max_term = efficiency * (max_term - len(structure.partners))
     # A chain leaves less of a column than its own partners do, for which selecting terms allow.
     ratio = min(chain_share / max(share * structure.partner_share, 1e-9), 1.0)
     max_term, efficiency = max_term * ratio, efficiency * ratio
@@ -216,8 +215,8 @@ def scan_residual(
         return
     correlate_residual(equalized, unit, packed, -1, workspace)
     for member in fitted:
-        for rule in range(len(structure.partner_rules)):
-            partner = get_partner(structure, rule, member, channel_count)
+        for slot in range(len(structure.partners)):
+            partner = structure.partners[slot, member]
             cosine = correlate_channel(structure, columns, partner, fitted)
             workspace[partner] = int(unit * abs(cosine))
     for member in fitted:
