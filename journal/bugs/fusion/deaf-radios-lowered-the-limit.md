@@ -13,7 +13,7 @@ minority barely changes. The quietest sixth of the others count as no better tha
 A second tester (a model) then hid 14 deaf radios behind 14 noisy ones, which put the upper quartile 20 dB up and the margin at 12 dB. A deviation over 9 dB is now ignored.
 Noisy radios that are only 5 to 10 dB up can still widen the margin.
 
-**Cost.** A fleet whose best receivers are really far quieter than its median gets a limit that is too high. In a quiet band a deaf radio's level is a healthy one's, so the limit is too low by the deaf share there.
+**Cost.** A fleet whose best receivers are really far quieter than its median gets a limit that is too high. In a quiet band a deaf radio's level is a healthy one's, so the limit is too low by the deaf share there. [No fix for that exists](../../decisions/fusion/deaf-radios-in-a-quiet-band.md).
 
 **Test.** `test_emitter_above_the_limit_is_listed` in `tests/recovery/test_ground_truth.py`.
 `test_deaf_radios_in_a_quiet_band_raise_the_limit` is expected to fail.
