@@ -15,6 +15,7 @@ from spectrum_watch.recovery.kernels.algebra import (
     Floats,
     Integers,
     compile_entry_point,
+    compile_inline,
     compile_leaf,
     compile_subroutine,
 )
@@ -22,6 +23,7 @@ from spectrum_watch.recovery.kernels.arrays import count_flags, find_value, list
 from spectrum_watch.recovery.kernels.bounds import (
     Criterion,
     compute_drift_variance,
+    compute_margin,
     compute_skip_ceiling,
 )
 from spectrum_watch.recovery.kernels.model import (
@@ -41,6 +43,14 @@ _NOISE_SCALES = (1.0, 1.0, 1.8)  # A mixture, so that few samples reach rare sta
 _NOISE_WEIGHTS = (1.25, 1.25, 0.5)
 _CEILING_DRIFT_COUNT = 2.0  # How far under its prediction a state's ceiling is planned.
 _GOLDEN_RATIO = 0.6180339887498949
+_STEP_TYPE = np.dtype(
+    [
+        ("row", np.int64),  # Of the state.
+        ("best", np.int64),  # The column that the path adds next, or -1.
+        ("best_term", np.float64),  # Of the non-members.
+        ("min_skip_start", np.int64),  # No skip from an earlier step can end here.
+    ]
+)
 
 
 class Effort(NamedTuple):
@@ -88,9 +98,10 @@ class _Sampler(NamedTuple):
     keys: Integers
     totals: Integers
     """The number of states, and of steps."""
-    rows: Integers
-    path_members: Flags
-    """The last row holds the verified state."""
+    steps: NDArray[np.void]
+    """Records of _STEP_TYPE."""
+    start_members: Flags
+    """The verified state."""
     path_terms: Floats
     """With noise, and 0 for an absent channel."""
     noise: Floats
@@ -117,7 +128,7 @@ def forecast_paths(
     presences = np.empty(column_count)
     for column, candidate in enumerate(model.candidates):
         presences[column] = candidate["presence"]
-    trunk = plan_trunk(criterion, terms, deviations, presences, len(start), effort.base_sigma)
+    trunk = plan_trunk(criterion, model, terms, deviations, len(start), effort.base_sigma)
     hypotheses, weights = _list_hypotheses(criterion, trunk, presences, min_probability)
     max_row_count = len(terms) - trunk.base_size + effort.state_count
     sampler = _create_sampler(criterion, trunk, hypotheses, max_row_count, normals)
@@ -160,7 +171,7 @@ def forecast_paths(
                     criterion, model, workspace, trunk, sampler, is_present, scale, 0
                 )
             _count_visits(criterion, trunk, sampler, 0, trunk.base_ceiling, length, weight, tally)
-        tally[4, sampler.rows[length - 1]] += weight
+        tally[4, sampler.steps[length - 1]["row"]] += weight
 
     row_count, totals = sampler.totals[0], counts[1]
     is_trunk = np.empty(row_count, np.bool_)
@@ -248,12 +259,12 @@ def _create_sampler(
             is_contender[column] |= is_present[column]
     sampler = _Sampler(
         np.empty(size, np.bool_), np.empty(size), np.empty(size), np.empty(size[0], np.int64),
-        np.zeros(2, np.int64), np.empty(max_length - trunk.base_size, np.int64),
-        np.zeros((max_length + 1, column_count), np.bool_), np.empty((max_length, column_count)),
-        np.empty(column_count), normals, np.zeros((3, column_count)), list_flagged(is_contender),
+        np.zeros(2, np.int64), np.empty(max_length - trunk.base_size, _STEP_TYPE),
+        np.zeros(column_count, np.bool_), np.empty((max_length, column_count)),
+        np.zeros(column_count), normals, np.zeros((3, column_count)), list_flagged(is_contender),
     )  # fmt: skip
     for column in range(trunk.start_size):
-        sampler.path_members[-1, column] = True
+        sampler.start_members[column] = True
     key, sampler.totals[0] = 0, len(trunk.terms) - trunk.base_size
     for row in range(sampler.totals[0]):
         for column in range(column_count):
@@ -285,43 +296,58 @@ def _follow_path(
     """Run SOMP from the base with `scale` times the predictions' noise, but keep to the trunk up
     to `forced_size`. Return the number of states."""
     noise, totals, column_count = sampler.noise, sampler.totals, len(is_present)
-    key = length = best = 0
-    while best >= 0 and length < len(sampler.rows):
-        state, size = sampler.path_members[length], trunk.base_size + length
-        row = find_value(sampler.keys[: totals[0]], key)
-        for column in range(column_count):
-            if row < 0:
-                state[column] = sampler.path_members[length - 1, column] or column == best
-                sampler.members[totals[0], column] = state[column]
-            else:
-                state[column] = sampler.members[row, column]
+    key = length = best = row = 0
+    while best >= 0 and length < len(sampler.steps):
+        size, previous = trunk.base_size + length, row
+        is_on_trunk = size < len(trunk.terms) and sampler.keys[length] == key
+        row = length if is_on_trunk else find_value(sampler.keys[: totals[0]], key)
         if row < 0:
             row, totals[0] = totals[0], totals[0] + 1
-            sampler.keys[row] = key
-            terms, deviations = sampler.terms[row], sampler.deviations[row]
-            trunk_row = min(size, len(trunk.terms) - 1)
+            sampler.keys[row], trunk_row = key, min(size, len(trunk.terms) - 1)
             for column in range(column_count):
-                terms[column] = trunk.terms[trunk_row, column]
-                deviations[column] = trunk.deviations[trunk_row, column]
-            predict_terms(criterion, model, workspace, state, sampler.contenders, terms, deviations)
+                sampler.members[row, column] = sampler.members[previous, column] or column == best
+                sampler.terms[row, column] = trunk.terms[trunk_row, column]
+                sampler.deviations[row, column] = trunk.deviations[trunk_row, column]
+            predict_terms(
+                criterion, model, workspace, sampler.members[row], sampler.contenders,
+                sampler.terms[row], sampler.deviations[row],
+            )  # fmt: skip
         if size >= forced_size or not length:
             persistence = _NOISE_PERSISTENCE if length else 0.0
             innovation = scale * math.sqrt(1 - persistence * persistence)
             offset = (totals[1] + length) * 67 % (len(sampler.normals) - column_count)
+            normals = sampler.normals[offset:]
             for column in range(column_count):
-                kept = persistence * noise[column] if length else 0.0
-                noise[column] = kept + innovation * sampler.normals[offset + column]
-        best, best_term = -1, criterion.threshold
+                noise[column] = persistence * noise[column] + innovation * normals[column]
+        state, terms = sampler.members[row], sampler.path_terms[length]
         for column in range(column_count):
             term = sampler.terms[row, column] + noise[column] * sampler.deviations[row, column]
-            term = sampler.path_terms[length, column] = term * is_present[column]
-            if not state[column] and term > best_term:
-                best, best_term = column, term
-        best = size if size < forced_size else best
-        sampler.rows[length], length = row, length + 1
-        key ^= _hash_column(best)
+            terms[column] = term * is_present[column]
+        best, best_term = -1, 0.0
+        for column in sampler.contenders:
+            if terms[column] * (not state[column]) > best_term:
+                best, best_term = column, terms[column]
+        best = size if size < forced_size else best if best_term > criterion.threshold else -1
+        step = sampler.steps[length]
+        step["row"], step["best"], step["best_term"] = row, best, best_term
+        step["min_skip_start"] = _find_min_skip_start(criterion, sampler.steps, length, size, terms)
+        key, length = key ^ _hash_column(best), length + 1
     totals[1] += length
     return length
+
+
+@compile_inline
+def _find_min_skip_start(
+    criterion: Criterion, steps: NDArray[np.void], target: int, size: int, terms: Floats
+) -> int:
+    """Return the first step from which a skip to step `target`, with `size` members and `terms`,
+    is worth testing: each channel that it adds must win a contest by the margin, even as the last.
+    """
+    level = max(steps[target]["best_term"], criterion.threshold)
+    min_term = level + compute_margin(criterion, level, criterion.projection_count - size, 1)
+    while target and terms[steps[target - 1]["best"]] >= min_term:
+        target -= 1
+    return target
 
 
 @compile_leaf
@@ -340,15 +366,18 @@ def _find_first_skip(
         error = (sampler.noise[column] - max(sigma, 1.0)) * trunk.deviations[column, column]
         prefix_terms[column] = trunk.terms[column, column] + error
     for step in range(length - 1, max(length - 1 - (1 if sigma else _MAX_TARGET_COUNT), -1), -1):
-        target = sampler.path_members[step]
+        if sampler.steps[step]["min_skip_start"]:
+            continue
+        row = sampler.steps[step]["row"]
+        target = sampler.members[row]
         for column, is_member in enumerate(target):
             term = sampler.path_terms[step, column]
-            error = sigma * sampler.deviations[sampler.rows[step], column] * (term > 0)
+            error = sigma * sampler.deviations[row, column] * (term > 0)
             terms[column] = term - error if is_member else term + error
             if sigma and terms[column] > criterion.threshold and not is_member:
                 return -1, 0.0
         ceiling = compute_skip_ceiling(
-            criterion, sampler.path_members[-1], no_terms, target, terms, prefix_terms
+            criterion, sampler.start_members, no_terms, target, terms, prefix_terms
         )
         if ceiling:
             return step, ceiling
@@ -378,20 +407,20 @@ def _count_visits(
 ) -> None:
     """Add the states that the verifier's steps and skips need on the latest path to `counts`,
     after a first skip to `step` with `ceiling`."""
-    members, terms = sampler.path_members, sampler.path_terms
+    members, steps, terms = sampler.members, sampler.steps, sampler.path_terms
     is_target = trunk.base_size + step > trunk.start_size
     while step < length:
-        row, best_term = sampler.rows[step], 0.0
-        for column in range(members.shape[1]):
-            best_term = max(best_term, 0.0 if members[step, column] else terms[step, column])
+        row, best_term = steps[step]["row"], steps[step]["best_term"]
         size, is_stop = trunk.base_size + step, is_target or step == length - 1
         target, skip_ceiling = length, 0.0
         while target > step + 2 and not skip_ceiling:
             target -= 1
-            is_on_trunk = trunk.base_size + sampler.rows[target] < len(trunk.terms)
-            if is_on_trunk or target >= length - _MAX_TARGET_COUNT:
+            target_row = steps[target]["row"]
+            is_on_trunk = trunk.base_size + target_row < len(trunk.terms)
+            is_target_eligible = is_on_trunk or target >= length - _MAX_TARGET_COUNT
+            if is_target_eligible and step >= steps[target]["min_skip_start"]:
                 skip_ceiling = compute_skip_ceiling(
-                    criterion, members[step], terms[step], members[target], terms[target],
+                    criterion, members[row], terms[step], members[target_row], terms[target],
                     trunk.prefix_terms,
                 )  # fmt: skip
         if size > trunk.start_size or not skip_ceiling:  # A first skip needs no start terms.

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from spectrum_watch.recovery.kernels.algebra import Floats, Integers, compile_subroutine
-from spectrum_watch.recovery.kernels.arrays import find_value, list_flagged
+from spectrum_watch.recovery.kernels.algebra import Flags, Floats, Integers, compile_subroutine
+from spectrum_watch.recovery.kernels.arrays import find_value
 from spectrum_watch.recovery.kernels.bounds import Criterion, compute_skip_ceiling
 from spectrum_watch.recovery.kernels.model import Model, create_workspace, predict_terms
 
@@ -26,6 +26,7 @@ class Trunk(NamedTuple):
     prefix_terms: Floats
     """Lower bounds."""
     terms: Floats
+    """Before the base, only those of the likely non-members."""
     deviations: Floats
 
 
@@ -33,12 +34,12 @@ class Trunk(NamedTuple):
 def predict_order(
     criterion: Criterion, model: Model, start: Integers
 ) -> tuple[Integers, Floats, Floats]:
-    """Return the columns in the order of their selection after the channels `start`, and the terms
-    and deviations [prefix length, index in that order] until SOMP stops."""
+    """Return the columns in the order of their selection after the channels `start`, and the likely
+    non-members' terms and deviations [prefix length, index in that order] until SOMP stops."""
     column_count = len(model.candidates)
     terms = np.zeros((2, min(column_count, criterion.max_support_size) + 1, column_count))
     state, workspace = np.zeros(column_count, np.bool_), create_workspace(model)
-    columns = list_flagged(np.ones(column_count, np.bool_))
+    columns = np.empty(column_count, np.int64)
     order, length, has_stopped = np.empty(column_count, np.int64), len(start), False
     for column, candidate in enumerate(model.candidates):
         index = find_value(start, candidate["channel"])
@@ -46,8 +47,9 @@ def predict_order(
             order[index], state[column], candidate["presence"] = column, True, 1.0
     for size in range(len(start), column_count + 1):
         if not has_stopped:
+            likely = _list_columns(model, state, True, columns)
             predict_terms(
-                criterion, model, workspace, state, columns, terms[0, size], terms[1, size]
+                criterion, model, workspace, state, likely, terms[0, size], terms[1, size]
             )
             length += 1
         best, best_rank, best_term = -1, -math.inf, -math.inf
@@ -71,37 +73,50 @@ def predict_order(
 
 
 @compile_subroutine
+def _list_columns(model: Model, state: Flags, is_selectable: bool, columns: Integers) -> Integers:
+    """Return the likely non-members if `is_selectable`, or else all others, within `columns`."""
+    count = 0
+    for column, candidate in enumerate(model.candidates):
+        columns[count] = column
+        count += (candidate["presence"] > 0.5 and not state[column]) == is_selectable
+    return columns[:count]
+
+
+@compile_subroutine
 def plan_trunk(
     criterion: Criterion,
+    model: Model,
     terms: Floats,
     deviations: Floats,
-    presences: Floats,
     start_size: int,
     sigma: float,
 ) -> Trunk:
-    """Return the first skip along the predicted order that holds if predictions err by `sigma`."""
+    """Return the first skip along the predicted order that holds if predictions err by `sigma`.
+
+    Complete the `terms` and `deviations` of `predict_order` from that skip's end on.
+    """
     risk = math.erfc(sigma / math.sqrt(2)) / 2
     length, column_count = terms.shape
-    members, likely_terms = np.zeros(terms.shape, np.bool_), np.zeros(terms.shape)
+    start, state = np.empty(column_count, np.bool_), np.empty(column_count, np.bool_)
     no_terms, prefix_terms = np.zeros(column_count), np.zeros(column_count)
-    target_terms = np.zeros(column_count)
-    base_size, base_ceiling, certain_count = start_size, math.inf, 0
-    for size in range(length):
-        for column, presence in enumerate(presences):
-            members[size, column] = column < size
-            likely_terms[size, column] = terms[size, column] * (presence > 0.5)
-        if size:
-            last = size - 1
-            certain_count += certain_count == last and presences[last] > 1 - risk
-            prefix_terms[last] = terms[last, last] - sigma * deviations[last, last]
-    for size in range(certain_count, start_size, -1):
+    target_terms, columns = np.zeros(column_count), np.empty(column_count, np.int64)
+    workspace, certain_count = create_workspace(model), 0
+    for last in range(length - 1):
+        certain_count += certain_count == last and model.candidates[last]["presence"] > 1 - risk
+        prefix_terms[last] = terms[last, last] - sigma * deviations[last, last]
+    for size in range(length - 1, start_size - 1, -1):
         for column in range(column_count):
+            start[column], state[column] = column < start_size, column < size
+        others = _list_columns(model, state, False, columns)
+        predict_terms(criterion, model, workspace, state, others, terms[size], deviations[size])
+        if not start_size < size <= certain_count:
+            continue
+        for column, candidate in enumerate(model.candidates):
             error = deviations[size, column] * (-sigma if column < size else 1.0)
-            target_terms[column] = likely_terms[size, column] + error
+            target_terms[column] = terms[size, column] * (candidate["presence"] > 0.5) + error
         ceiling = compute_skip_ceiling(
-            criterion, members[start_size], no_terms, members[size], target_terms, prefix_terms
+            criterion, start, no_terms, state, target_terms, prefix_terms
         )
         if ceiling:
-            base_size, base_ceiling = size, ceiling
-            break
-    return Trunk(start_size, base_size, base_ceiling, prefix_terms, terms, deviations)
+            return Trunk(start_size, size, ceiling, prefix_terms, terms, deviations)
+    return Trunk(start_size, start_size, math.inf, prefix_terms, terms, deviations)
