@@ -67,7 +67,7 @@ _LAST_NARROW_ITERATION = 3
 """A frame that needs more has close contests, which need wide scans."""
 _MAX_NARROW_SPARSITY = 0.5
 """Sparser matrices have heavy-tailed votes, of which a narrow scan rules out too few."""
-_MAX_FORECAST_WORK = 100_000_000
+_MAX_FORECAST_WORK = 200_000_000
 """In multiplications, for the states off the trunk. Each takes up to one per model coefficient."""
 _BINARY_DIGITS = bytes.maketrans(b"\0\1", b"01")
 # Common random numbers make a plan a pure function of the iterations.
@@ -243,8 +243,7 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     state_price, scan_price = state_factor * price, scan_factor * price
     if number == 2 and model.candidates["presence"].sum() > shape.max_support_size + 1:
         effort, max_byte_count, *_ = _OVERFULL_STAGE
-    feature_count, correction_count = model.corrections.shape
-    max_state_count = _MAX_FORECAST_WORK // (feature_count * (correction_count + 1)) + 1
+    max_state_count = _MAX_FORECAST_WORK // (model.corrections.size + 1) + 1
     effort = effort._replace(state_count=min(effort.state_count, max_state_count))
     candidates, paths = forecast_paths(
         criterion, model, np.array(start.channels if start else (), np.int64),
