@@ -218,7 +218,8 @@ class Ingest:
             band.projection_count,
             band.channel_count,
             band.frame_period_ms,
-            current.digest if current else None,
+            # An earlier release may have stored it. The radio sends it again, and learns why not.
+            current.digest if current and not current.pursuit.defect else None,
             # The last closed frame shows whether the first open one repeats its values.
             max(self.closed_end_frame - 1, 0),
         )
@@ -584,6 +585,8 @@ class Ingest:
     def _accept_matrix(self, values: bytes) -> None:
         current, digest = self._store.current, hashlib.sha256(values).digest()
         if current and digest == current.digest:
+            if current.pursuit.defect:
+                raise ProtocolError(current.pursuit.defect)
             return
         expected_size = self._measurement_bytes * self._band.channel_count
         if len(values) != expected_size:
@@ -595,7 +598,7 @@ class Ingest:
         ):
             raise ProtocolError("the matrix cannot change while measurements await their maps")
         try:
-            self._store.select_matrix(values)
+            self._store.select_matrix(values, refuses_defect=not is_unchanged)
         except InputError as error:
             raise ProtocolError(str(error)) from None
         self._uninspected = {}

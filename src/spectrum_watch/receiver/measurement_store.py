@@ -253,8 +253,8 @@ class MeasurementStore:
         self._obsolete |= self.unreadable
         self.unreadable = set()
 
-    def select_matrix(self, values: bytes) -> None:
-        """Make `values` the current matrix."""
+    def select_matrix(self, values: bytes, *, refuses_defect: bool = False) -> None:
+        """Make `values` the current matrix. One with a defect may serve stored measurements."""
         if len(self.list_previous_fingerprints()) >= MAX_FINGERPRINT_RANGE_COUNT:
             raise InputError(_TOO_MANY_MATRICES)
         digest = hashlib.sha256(values).digest()
@@ -265,6 +265,8 @@ class MeasurementStore:
         if generation is None:
             names = self._select_files(digest)
             generation = self._create_generation(names, values)
+            if refuses_defect and generation.pursuit.defect:
+                raise InputError(generation.pursuit.defect)
             data = data_files.encode_matrix_header(self._owner, values) + values
             name = names.matrix
             generation.matrix_writes = [Write(name, 0, data), Write(name, len(data), b"")]
