@@ -36,6 +36,7 @@ from spectrum_watch.protocol.ingest import (
 from spectrum_watch.protocol.records import FRAME_LIMIT
 from spectrum_watch.receiver import kernels
 from spectrum_watch.receiver.compiled_loop import INPUT_BYTES, LINK_TYPE, follow_requests
+from spectrum_watch.receiver.ingest import Window
 from spectrum_watch.receiver.kernels import IDLE, NEEDS_LOOKUP, OLD_FRAME_COUNT
 from spectrum_watch.receiver.measurement_ring import MeasurementRing, encode_for_kernel
 from spectrum_watch.receiver.task_queue import MAX_QUEUED_COUNT, TaskQueue
@@ -83,6 +84,7 @@ class KernelDriver(Driver):
         messages = super().restart(*arguments)
         if not self.is_enabled:
             self.machine.ingest.get_window = self.machine.ingest.get_measurement = lambda _: None
+            self.machine.ingest.get_gap_window = lambda *_: Window(0, 0, 0, 0.0, b"")
         return messages
 
     def deliver(self, peer, *messages):

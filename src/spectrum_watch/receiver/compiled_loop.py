@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from spectrum_watch.protocol.compiled_framing import FIXED_ARRAY, split_message, write_big_endian
 from spectrum_watch.protocol.framing import HEADER_BYTES
-from spectrum_watch.protocol.fusion import OpenFrames
+from spectrum_watch.protocol.fusion import NUMBER_LIMIT, OpenFrames
 from spectrum_watch.receiver.kernels import (
     IDLE,
     NEEDS_LOOKUP,
@@ -101,6 +101,8 @@ def follow_requests(
             data = buffers[len(links) - 1, : radio.unread_size]
             size = accept_measurements(ring, data, raw_time)
             has_other_work |= _keep_unread(radio, data, size, now)
+            if ring[0][0].gap_end_frame < NUMBER_LIMIT:
+                deadline = min(deadline, now + ring[0][0].resumption_delay_s)
         is_first = False
         if request_size > 0:
             data = buffers[requester, : links[requester].unread_size]

@@ -62,6 +62,7 @@ class Window(NamedTuple):
 class Batch(NamedTuple):
     """What a window has admitted."""
 
+    first_frame: int
     measurements: list[bytes]
     closed_frames: list[int]
     """Those that were closed when they arrived."""
@@ -131,6 +132,8 @@ class Ingest:
         """The radio's last frame at the previous commit."""
         self._uninspected: dict[int, bytes] = {}
         self._skipped_end_frame = 0
+        self._resumed_frame = 0
+        """The latest stored frame that did not follow the previous newest one."""
         self._reported_skips = AbsentFrames(state.skipped_ranges, self._store)
         """No measurement of these frames is accepted, so `Outcome.SKIPPED` is final."""
         self._lost = AbsentFrames(state.lost_ranges, self._store)
@@ -338,6 +341,25 @@ class Ingest:
         first_frame = max(self.newest_frame + 1, self.saved_end_frame)
         return self._find_measured_end(first_frame, FRAME_LIMIT)
 
+    def get_gap_window(self, gap_start: int, now: float) -> Window:
+        """Return the window for a result of `find_gap_start`. It may also start later."""
+        current = self._store.current
+        assert current is not None
+        skips_end_frame = max(self._reported_skips.frames.end_frame, self._closed.end_frame)
+        first_frame = max(gap_start, self.end_frame, self.next_frame, skips_end_frame)
+        end_frame = first_frame + self._commit.get_free_count(current)
+        preceding_values = self._sequence.find_preceding_values(first_frame)
+        max_offset_s = self._clock_check.get_max_offset(now)
+        return Window(first_frame, end_frame, 0, max_offset_s, preceding_values)
+
+    def find_absent_frames(self) -> range:
+        """Return the open frames that the radio last omitted. Until it sends one of them,
+        `classify_span` calls them skipped."""
+        end = min(self._resumed_frame, self.newest_frame)
+        if end <= self.closed_end_frame or not self._is_store_conclusive():
+            return range(0)
+        return range(self._find_measured_end(self.closed_end_frame, end), end)
+
     def find_skipped_frames(self) -> range:
         """Return the latest open frames that `classify_span` will always call skipped."""
         skips = self._reported_skips.frames
@@ -369,22 +391,22 @@ class Ingest:
             and self.clock.has_upper_bound
         )
 
-    def record_reported_skips(self, end_frame: int) -> None:
+    def record_reported_skips(self, saved_end_frame: int, end_frame: int) -> None:
         """`Outcome.SKIPPED` has been reported for the frame before `end_frame`.
 
         That also closes the unsaved frames since the last measurement, which the cluster awaits.
         A saved one may have been refused as `log_full`, and stays open to a resend.
         """
-        if self.saved_end_frame < end_frame:
-            start = self._find_measured_end(self.saved_end_frame, end_frame)
+        if saved_end_frame < end_frame:
+            start = self._find_measured_end(saved_end_frame, end_frame)
             self._reported_skips.add_range(start, end_frame)
 
     def store_window(self, batch: Batch, now: float) -> None:
-        """Store or refuse the first frames of the last `get_window`, which are all valid.
+        """Store or refuse the frames that the last window has admitted, which are all valid.
 
         No other call but `finish_commit` came in between.
         """
-        first_frame = self.next_frame
+        first_frame, self._is_matrix_assumed = batch.first_frame, False
         end_frame = first_frame + len(batch.measurements)
         self._clock_check.check_suspension(now)
         self._clock_check.observe_proven_frames(first_frame, end_frame, batch.radio_offset_s)
@@ -438,7 +460,7 @@ class Ingest:
             self._has_lost_measurement |= lost_count == end - start
             return Outcome.INVALID if lost_count == end - start else Outcome.MIXED
         self._reported_skips.add_range(max(start, self.closed_end_frame), end)
-        self.record_reported_skips(end)
+        self.record_reported_skips(self.saved_end_frame, end)
         return Outcome.SKIPPED
 
     def inspect_radio(self, now: float) -> None:
@@ -552,6 +574,8 @@ class Ingest:
         self._uninspected |= batch
         if is_valid:
             current.valid |= batch
+        if (first_frame := next(iter(batch))) > self.newest_frame + 1:
+            self._resumed_frame = first_frame
         frame, _ = self._sequence.previous = next(reversed(batch.items()))
         self.newest_frame = max(self.newest_frame, frame)
         self._sequence.note_stored_frame(frame)

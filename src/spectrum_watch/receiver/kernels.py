@@ -39,11 +39,20 @@ RING_TYPE = np.dtype(
         ("refused_count", np.int64),  # Their rows have the values, but NO_FRAME.
         ("is_refusing", np.int64),  # Whether the window admits only closed frames.
         ("gap_first_frame", np.int64),  # While the radio is idle, no frame from this one is stored.
+        ("gap_end_frame", np.int64),  # The frame that has ended the gap, or NUMBER_LIMIT.
+        ("resumption_frame", np.int64),  # A live one from here on may, and starts the window.
+        ("resumption_count", np.int64),  # That window's length.
+        ("resumption_delay_s", np.float64),  # The state machine must learn of it within this time.
         ("gap_imminent_end_frame", np.int64),
         ("gap_outcome", np.int64),  # That of the frames from the previous field's on.
+        ("reported_skip_start_frame", np.int64),  # `saved_end_frame` at the gap's first skip.
         ("reported_skip_end_frame", np.int64),
         ("skipped_start_frame", np.int64),  # The frames from this one
         ("skipped_end_frame", np.int64),  # up to this one can never have a measurement.
+        ("absent_start_frame", np.int64),  # Likewise for frames that are skipped only once a task
+        ("absent_end_frame", np.int64),  # has been told so. One task is.
+        ("reported_start_frame", np.int64),  # Its frames.
+        ("reported_end_frame", np.int64),
         ("max_offset_s", np.float64),
         ("preceding_row", np.int64),  # Has the values that `end_frame` must not repeat.
         ("radio_offset_s", np.float64),  # The maximum in this window.
@@ -140,14 +149,17 @@ def _accept_measurement(ring: Ring, body: Bytes, now: float) -> bool:
     state: Record = states[0]
     offset = framing.expect_byte(body, 0, framing.FIXED_ARRAY + 3)
     offset = framing.expect_byte(body, offset, _MEASUREMENT_TAG)
-    frame, offset = framing.read_integer(body, offset, state.limit_frame)
+    frame, offset = framing.read_integer(body, offset, FRAME_LIMIT)
     start, end = framing.read_binary(body, offset)
     offset_s = frame * (state.frame_period_ms / 1000) - now
     is_closed = frame < max(state.closed_end_frame, state.refused_end_frame)
+    # A radio with a backlog must be reported as sending at once, so that old frames await it.
+    live_frame = state.clock_time_ms // state.frame_period_ms - state.imminent_frame_count
+    is_resuming = frame >= max(state.resumption_frame, live_frame) and not is_closed
     if not (
         end == len(body)
         and end - start == rows.shape[1]
-        and frame == state.end_frame
+        and (is_resuming or state.limit_frame > frame == state.end_frame)
         and (is_closed or not state.is_refusing)
         and offset_s <= state.max_offset_s
     ):
@@ -159,6 +171,9 @@ def _accept_measurement(ring: Ring, body: Bytes, now: float) -> bool:
     if not _is_valid(values.view(np.uint32), rows[state.preceding_row].view(np.uint32)):
         return False
     frames[row] = NO_FRAME if is_closed else frame
+    if is_resuming:
+        state.gap_end_frame, state.resumption_frame = frame, NUMBER_LIMIT
+        state.window_end_frame = state.limit_frame = frame + state.resumption_count
     state.preceding_row, state.end_frame = row, frame + 1
     state.refused_count += is_closed
     state.radio_offset_s = max(state.radio_offset_s, offset_s)
@@ -324,10 +339,10 @@ def _write_outcomes(
         is_live = task.needs_lookup and task.is_unsaved and task.frame_count == 1
         has_query, is_new = task.query_end > task.query_start, task.outcome == NO_OUTCOME
         is_awaited, outcome = is_live and task.frame >= state.end_frame, NO_OUTCOME
-        last_frame = min(state.skipped_end_frame, clock_frame) - task.frame_count
-        if task.needs_lookup and state.skipped_start_frame <= task.frame <= last_frame:
+        is_in_gap = is_live and state.gap_first_frame <= task.frame < state.gap_end_frame
+        if task.needs_lookup and _report_skipped_frames(state, task, clock_frame):
             task.needs_lookup, outcome = False, _SKIPPED
-        elif is_live and is_new and has_query and task.frame >= state.gap_first_frame:
+        elif is_in_gap and has_query and (is_new or task.frame < state.end_frame):
             task.needs_lookup, outcome = False, _classify_gap_frame(state, task.frame, clock_frame)
         elif is_awaited:
             is_absent = task.frame < state.window_end_frame and has_query
@@ -346,11 +361,27 @@ def _write_outcomes(
 
 
 @compile_subroutine
+def _report_skipped_frames(state: Record, task: Record, clock_frame: int) -> bool:
+    """Return whether the task's frames are skipped. Record them, unless that was known."""
+    start, end = task.frame, task.frame + task.frame_count
+    if state.skipped_start_frame <= start and end <= min(state.skipped_end_frame, clock_frame):
+        return True
+    is_absent = state.absent_start_frame <= start and end <= min(
+        state.absent_end_frame, clock_frame
+    )
+    if is_absent:
+        state.reported_start_frame, state.reported_end_frame, state.absent_end_frame = start, end, 0
+    return bool(is_absent)
+
+
+@compile_subroutine
 def _classify_gap_frame(state: Record, frame: int, clock_frame: int) -> int:
     """Return the outcome of a frame in the gap, which has none until the frame has ended."""
     if 0 <= frame - clock_frame <= state.imminent_frame_count:
         return NO_OUTCOME
     if frame < state.end_frame:
+        if not state.reported_skip_end_frame:
+            state.reported_skip_start_frame = state.saved_end_frame
         state.reported_skip_end_frame = max(state.reported_skip_end_frame, frame + 1)
         return _SKIPPED
     return _IMMINENT if frame < state.gap_imminent_end_frame else int(state.gap_outcome)

@@ -43,6 +43,10 @@ spares a returning radio nearly all of its resends. TLS handshakes can queue for
 
 MAX_REQUEST_AGE_S = 0.2
 
+MAX_RESUMPTION_DELAY_S = 0.4
+"""How long only the kernels may know that an idle radio sends live frames. Receivers that share a
+machine and whose radios start together would otherwise all delay their first answers."""
+
 CLOCK_REPORT_PERIOD_S = 10.0
 STALLED_WRITE_S = 5.0
 """A write that delays the next commit by this long is reported."""
@@ -97,7 +101,11 @@ class Receiver(StateMachine):
         self._frame_period_ms = period_ms = configuration.band.frame_period_ms
         self._imminent_frame_count = 1 + configuration.timing.latency_budget_ms / 2 / period_ms
         self._sending_timeout_s = (period_ms + configuration.timing.latency_budget_ms) / 1000
-        self.ring = MeasurementRing(configuration.band, int(self._imminent_frame_count))
+        self.phase = receiver_id * _GOLDEN_RATIO % 1
+        """Spreads receivers evenly over an interval, so that they do not all commit at once."""
+        self.ring = MeasurementRing(
+            configuration.band, int(self._imminent_frame_count), self.phase * MAX_RESUMPTION_DELAY_S
+        )
         self._ring_source = self.ingest.pursuit, self.ingest.invalidation_count
         self._unproven = FrameSet()
         """The frames that were last removed from `ring`."""
@@ -106,8 +114,6 @@ class Receiver(StateMachine):
         self._read_wall_clock = read_wall_clock
         self._clock_report_time = -math.inf
         self._commit_period_s = configuration.timing.group_commit_ms / 1000
-        self.phase = receiver_id * _GOLDEN_RATIO % 1
-        """Spreads receivers evenly over an interval, so that they do not all commit at once."""
         self.commit_time = 0.0
         """When the next group commit is due."""
         self.is_committing = self._is_write_stalled = False
@@ -201,12 +207,14 @@ class Receiver(StateMachine):
         """Close the ring's window or gap, and pass what the kernels have accepted to `ingest`."""
         self.has_events = True
         if self.ring.is_gap_open:
-            self.ingest.record_reported_skips(self.ring.close_gap())
+            self.ingest.record_reported_skips(*self.ring.close_gap())
         if (batch := self.ring.close_window()) and batch.measurements:
             self.ingest.store_window(batch, now - self.slew_s)
             self._radio_active_at = now
         if progress := self.ring.take_progress():
             self.ingest.observe_cluster(*progress)
+        if frames := self.ring.take_reported_frames():
+            self.ingest.classify_span(frames.start, frames.stop)  # That makes them final.
 
     @property
     def is_steady(self) -> bool:
@@ -263,6 +271,8 @@ class Receiver(StateMachine):
             elapsed_s = (now - self.phase * period + _ROUNDING_S) % period
             self.commit_time = now + period - elapsed_s
             self._run_maintenance(now)
+            if self.ring.is_gap_open:  # The commit stores the skips that were just reported.
+                self.collect_input(now)
             self.writes = self.ingest.start_commit(now - self.slew_s)
             self._open_window(now)
             self.is_committing = bool(self.writes)
@@ -273,6 +283,7 @@ class Receiver(StateMachine):
             self.ingest.inspect_radio(now - self.slew_s)
             self._open_window(now)
             self._run_maintenance(now)
+        self.ring.set_absent_frames(self.ingest.find_absent_frames())
         self.has_events = False
         deadline = max(now, self.commit_time) + COMMIT_SLACK_S
         if self.ring.is_gap_open and not self._is_radio_silent(now):
@@ -320,7 +331,8 @@ class Receiver(StateMachine):
         if is_active and (window := ingest.get_window(now - self.slew_s)):
             self.ring.open_window(window, is_refusing=not is_sending)
         elif not is_sending and (first_frame := ingest.find_gap_start()) is not None:
-            self.ring.open_gap(first_frame, *self._describe_wait(now))
+            window = ingest.get_gap_window(first_frame, now - self.slew_s)
+            self.ring.open_gap(first_frame, window, *self._describe_wait(now))
 
     def _evict_stale_frames(self) -> None:
         ingest = self.ingest

@@ -2,7 +2,8 @@
 
 The ring caches the valid, proven measurements of the current matrix. While a window is open, the
 kernel appends the radio's measurements, and `Ingest` stores them as one batch when it closes. While
-a gap is open instead, the kernel reports the frames that an idle radio has not measured.
+a gap is open instead, the kernel reports the frames that an idle radio has not measured,
+and the radio's first live measurement opens a window.
 """
 
 import itertools
@@ -47,7 +48,9 @@ def encode_for_kernel(message: Message) -> NDArray[np.uint8]:
 
 
 class MeasurementRing:
-    def __init__(self, band: Band, imminent_frame_count: int = 0) -> None:
+    def __init__(
+        self, band: Band, imminent_frame_count: int = 0, resumption_delay_s: float = 0.0
+    ) -> None:
         self.recent_count = max(
             LEVEL_WINDOW_COUNT * get_window_size(band), 2 * MAX_BATCH_FRAME_COUNT
         )
@@ -61,9 +64,11 @@ class MeasurementRing:
         self._state["frame_period_ms"] = self._frame_period_ms = band.frame_period_ms
         self._state["imminent_frame_count"] = imminent_frame_count
         self._state["request_offset_s"] = -math.inf
-        self._state["gap_first_frame"], self.is_gap_open = NUMBER_LIMIT, False
+        self._state["resumption_delay_s"] = resumption_delay_s
         self._first_frame: int | None = None
         """That of the open window."""
+        self._state["gap_end_frame"], self._has_absent_frames = NUMBER_LIMIT, False
+        self.close_gap()
         self.arrays: kernels.Ring = states, self._frames, self._rows
 
     def __contains__(self, frame: int) -> bool:
@@ -72,6 +77,11 @@ class MeasurementRing:
     @property
     def is_window_open(self) -> bool:
         return self._first_frame is not None
+
+    @property
+    def has_radio_resumed(self) -> bool:
+        """Whether a measurement has ended the open gap."""
+        return self.is_gap_open and bool(self._state["gap_end_frame"] < NUMBER_LIMIT)
 
     @property
     def end_frame(self) -> int:
@@ -92,30 +102,61 @@ class MeasurementRing:
         state = self._state
         state["skipped_start_frame"], state["skipped_end_frame"] = frames.start, frames.stop
 
+    def set_absent_frames(self, frames: range) -> None:
+        """Let it answer one task within `frames` so, which `take_reported_frames` must return."""
+        if frames:
+            state, self._has_absent_frames = self._state, True
+            state["absent_start_frame"], state["absent_end_frame"] = frames.start, frames.stop
+
+    def take_reported_frames(self) -> range:
+        """Undo `set_absent_frames`, and return the frames of the task that it has answered."""
+        if not self._has_absent_frames:
+            return range(0)
+        state, self._has_absent_frames = self._state, False
+        frames = range(state["reported_start_frame"], state["reported_end_frame"])
+        state["absent_end_frame"] = state["reported_end_frame"] = 0
+        return frames
+
     def open_window(self, window: Window, *, is_refusing: bool) -> None:
         """If `is_refusing`, it admits only closed frames. The previous one must be closed."""
         state, first_frame = self._state, window.first_frame
         self._first_frame = state["end_frame"] = first_frame
-        state["window_end_frame"], state["is_refusing"] = window.end_frame, is_refusing
+        state["window_end_frame"] = window.end_frame
         state["limit_frame"] = min(window.end_frame, first_frame + MAX_BATCH_FRAME_COUNT)
+        self._set_conditions(window, is_refusing=is_refusing)
+
+    def _set_conditions(self, window: Window, *, is_refusing: bool) -> None:
+        state = self._state
         state["refused_end_frame"], state["refused_count"] = window.closed_end_frame, 0
         state["max_offset_s"], state["radio_offset_s"] = window.max_offset_s, -math.inf
-        state["preceding_row"] = len(self._frames)
-        self._values[-self._row_bytes :] = window.preceding_values
+        state["is_refusing"], state["preceding_row"] = is_refusing, len(self._frames)
+        self._values[-self._row_bytes :] = window.preceding_values or bytes(self._row_bytes)
 
-    def open_gap(self, first_frame: int, imminent_end_frame: int, outcome: Outcome) -> None:
+    def open_gap(
+        self, first_frame: int, window: Window, imminent_end_frame: int, outcome: Outcome
+    ) -> None:
         """No frame from `first_frame` on is stored, and those before `end_frame` are skipped.
 
-        The others are imminent up to `imminent_end_frame`, and then have `outcome`.
+        The others are imminent up to `imminent_end_frame`, and then have `outcome`. A measurement
+        opens `window`, shifted to start at its frame.
         """
         state, self.is_gap_open = self._state, True
         state["gap_first_frame"], state["gap_outcome"] = first_frame, outcome
         state["gap_imminent_end_frame"], state["reported_skip_end_frame"] = imminent_end_frame, 0
+        if (count := min(window.end_frame - window.first_frame, MAX_BATCH_FRAME_COUNT)) > 0:
+            state["resumption_frame"], state["resumption_count"] = window.first_frame, count
+            self._set_conditions(window, is_refusing=False)
 
-    def close_gap(self) -> int:
-        """Return the end of the frames that the kernel has reported as skipped, or 0."""
-        self._state["gap_first_frame"], self.is_gap_open = NUMBER_LIMIT, False
-        return int(self._state["reported_skip_end_frame"])
+    def close_gap(self) -> tuple[int, int]:
+        """Return the arguments of `Ingest.record_reported_skips` for the kernel's outcomes.
+
+        A window that the radio has opened stays open.
+        """
+        state, self.is_gap_open = self._state, False
+        if state["gap_end_frame"] < NUMBER_LIMIT:
+            self._first_frame = int(state["gap_end_frame"])
+        state["gap_first_frame"] = state["gap_end_frame"] = state["resumption_frame"] = NUMBER_LIMIT
+        return int(state["reported_skip_start_frame"]), int(state["reported_skip_end_frame"])
 
     def admit_measurements(self, data: NDArray[np.uint8], now: float) -> int:
         """Return how many bytes of the radio's encoded messages the open window has taken."""
@@ -136,7 +177,7 @@ class MeasurementRing:
         if state["refused_count"]:
             frames = np.arange(first_frame, self.end_frame)
             closed_frames = frames[self._frames[frames % self.recent_count] != frames].tolist()
-        return Batch(measurements, closed_frames, float(state["radio_offset_s"]))
+        return Batch(first_frame, measurements, closed_frames, float(state["radio_offset_s"]))
 
     def take_progress(self) -> ClusterProgress | None:
         """Return what the requests since the last call have said, if there were any."""

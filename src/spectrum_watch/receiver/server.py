@@ -134,6 +134,8 @@ class _ReceiverServer(Server):
             *(self._link_timeout_s / 4, deadline),
         )
         now, inputs = time.monotonic(), []
+        if receiver.ring.has_radio_resumed:
+            receiver.collect_input(now)
         for index, (link, row) in enumerate(zip(self._handles, table.tolist(), strict=False)):
             _, _, received_at, link.sent_at, size, _, start, end, count, byte_count, status = row
             link.record_external_reads(received_at)
