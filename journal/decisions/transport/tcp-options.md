@@ -22,3 +22,16 @@ which is what retransmission after the next packet's acknowledgement takes. Only
 each is a single event. Shorter recovery needs redundancy, not timers.
 
 Pure ACKs are already rare: a tick takes 1.00 to 1.01 packets each way on DSL, and up to 1.17 on cellular.
+
+## Answers of several segments
+
+On hard traffic a third of an answer's time is "link excess", so BBR's pacing and small window were suspected. `experiments/congestion_control.py` asks every 20 ms for answers of a log-normal size,
+on 16 connections per variant, for 24 s. One run each; the time at the link's rate is subtracted.
+
+| p50, p90, p99, ms | BBR | CUBIC | Reno |
+|---|---|---|---|
+| Cellular, 2 kB per tick | 43, 59, 133 | 44, 80, 167 | 44, 81, 168 |
+| DSL, 2 kB | 25, 30, 86 | 25, 29, 80 | 25, 30, 81 |
+| Cellular, 700 B | 42, 46, 104 | 42, 47, 106 | 43, 50, 106 |
+
+Fibre did not differ. Still no option is set. A site with a lossy link and CUBIC would gain from BBR, which an unprivileged process can choose only where the host allows it.
