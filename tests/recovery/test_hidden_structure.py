@@ -122,6 +122,23 @@ def test_no_known_family_is_refused(family):
             assert analyze_matrix(matrix).defect is None
 
 
+@pytest.mark.parametrize("family", ["bernoulli", "binary", "circulant", "sparse", "heavy-tailed"])
+@pytest.mark.parametrize("shape", [(16, 256), (16, 4096), (64, 512)])
+def test_families_without_sub_bands_are_accepted_in_any_basis(family, shape):
+    for matrix in rotate_rows(create_family(family, *shape, count=4)):
+        analysis = analyze_matrix(matrix)
+        assert analysis.defect is None
+        assert family != "bernoulli" or not len(analysis.structure.partners)
+
+
+def test_emitter_on_one_of_two_equal_columns_lists_no_idle_channel():
+    matrices, generator = create_family("gaussian", 64, 512), np.random.default_rng(0)
+    matrices[:, :, 30] = matrices[:, :, 400]
+    frame = matrices[:, :, 400] * generator.normal(0, 30, (48, 1))
+    result = Fleet(matrices).solve(np.float32(frame + generator.standard_normal((48, 64))))
+    assert (result.occupancy.channels, result.occupancy.detection_limit_db) == ((), None)
+
+
 @pytest.mark.parametrize(
     "matrix",
     [

@@ -14,7 +14,7 @@ from benchmarks.worlds import (
     create_matrix,
     draw_world,
 )
-from spectrum_watch.recovery import planner, pursuit
+from spectrum_watch.recovery import planner
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.methods import is_overfull
 from spectrum_watch.recovery.query import (
@@ -24,7 +24,6 @@ from spectrum_watch.recovery.query import (
     Query,
     State,
 )
-from spectrum_watch.recovery.structure import analyze_matrix
 from spectrum_watch.recovery.verifier import is_coherent
 
 HOPPING = World(0, wide_area_count=20, wide_area_db=(20, 30), hop_period=1)
@@ -116,17 +115,13 @@ def test_search_ends_verified_without_any_useful_plan(monkeypatch, family, count
     assert count < result.max_iteration_count < 100
 
 
-def test_equal_columns_are_not_listed_or_else_tie_to_the_lowest_channel(monkeypatch):
-    """Either channel can be the idle one. Receivers of 1.1.0 do not search for such a pair."""
+def test_equal_columns_tie_to_the_lowest_channel():
     world = World(0, 32, wide_area_count=1, projection_count=16, channel_count=128)
     matrices = np.array([create_matrix(world, r) for r in range(32)])
     frames, ((channel,),) = create_frames(replace(world, wide_area_db=(30, 30)), matrices, 1)
     matrices[:, :, channel % 64] = matrices[:, :, channel % 64 + 64] = matrices[
         :, :, channel
     ].copy()
-    result = Fleet(matrices).solve(frames[0]).occupancy
-    assert (result.channels, result.saturated, result.detection_limit_db) == ((), True, None)
-    monkeypatch.setattr(pursuit, "analyze_matrix", lambda matrix, _: analyze_matrix(matrix, True))
     assert Fleet(matrices).solve(frames[0]).occupancy.channels == (channel % 64,)
 
 

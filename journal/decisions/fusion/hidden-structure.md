@@ -23,10 +23,14 @@ The sweeps had 48 or 100 receivers and shapes from 16 × 32 to 64 × 2,048. Sub-
 - I expected rotation and order to be the whole gap. Weak sub-bands in their own rows listed idle channels too.
 - Shuffled partners make the rows look correlated. Whitening then distorted the pairs, with 43 idle listings at 64 × 128. The unwhitened matrix is now searched first.
 - That refused small low-rank and non-negative matrices, whose pairs come from correlated rows. Random signs in the rows' eigenbasis now show what chance gives.
-- The blocks of random convolutions and sinusoids really differ, but at each receiver in another way. The tests skip circulant rows, and a few rows alone cannot pass them.
+- Rotated ±1, sparse and heavy-tailed matrices were refused in 9 of 24 worlds: their tails hide in a Gaussian-looking basis. Chance correlates as many pairs negatively, so a refusal now needs pairs of mostly one sign.
+- The blocks of random convolutions and sinusoids really differ, but at each receiver in another way. The tests skip circulant rows and sinusoids in any basis, and a few rows alone cannot pass them.
 
-**False refusals.** 28 families at 15 shapes from 8 × 9 to 64 × 2,048, with up to 160 matrices each, gave none, and no Gaussian or ±1 matrix got a correction.
-The thresholds are set for about 1e-9 by normal and Poisson approximations, which so few matrices cannot confirm. Up to a tenth of the matrices of random sinusoids get sub-bands that they do not need.
+**False refusals.** 42 families, 14 of them with rotated or mixed rows, at 14 shapes from 8 × 9 to 64 × 2,048, with up to 160 matrices each, gave none, and no Gaussian or ±1 matrix got a correction.
+The thresholds are set for about 1e-9 by normal and Poisson approximations, which so few matrices cannot confirm. Some rotated Hadamard and low-rank matrices get sub-bands that they may not need.
+
+**Random worlds.** `python -m benchmarks.ground_truth --scramble --first-seed 20000 --world-count 144 --frame-count 3`, before the rule on signs: one of 130 accepted worlds listed idle channels.
+It had rotated and shuffled leaking sub-bands at 32 × 64. No emitter above its limit was missed.
 
 **Cost.** Frames with plain matrices run the same code. CPU time to prepare a Gaussian matrix, in two alternating runs:
 

@@ -25,7 +25,7 @@ _ROWS_PER_RECURRENCE = 8
 """A circulant matrix repeats a chance correlation in about M / 8 consecutive pairs."""
 _MAX_MISSED_CORRELATION, _MAX_INCOMPLETE_REDUNDANCY, _MIN_MARGINAL_RATIO = 0.5, 1.5, 1.3
 """Partners are incomplete above the first two, if the weakest pairs exceed chance by the third."""
-_MAX_BINARY_KURTOSIS = 2.0
+_MIN_SIGN_SIGMA, _MIN_SIGN_MEAN = 5.0, 0.5
 _TOLERANCE = 1e-4
 
 
@@ -41,25 +41,24 @@ class Pairs(NamedTuple):
     can then be the best fit for two of its partners."""
 
 
-class _NullLaw:
-    """The law of the correlation of two independent columns that use `band_size` rows."""
+def _tabulate_null_laws(size: int) -> tuple[Floats, Floats, Floats]:
+    """Return ascending correlations of two independent columns in `size` rows, and the probability
+    of reaching each: with Gaussian entries, and with either those or ±1 in any basis."""
+    angles = np.linspace(0, math.pi / 2, 2048)
+    correlations, tails = np.cos(angles)[::-1], np.cumsum(np.sin(angles) ** (size - 2))[::-1]
+    binomial = np.cumsum([math.comb(size, count) / 2 ** (size - 1) for count in range(size)])
+    # Whitening moves a correlation of ±1 columns off its level, so a level counts up to the next.
+    opposed_counts = np.ceil(size * (1 - correlations) / 2).astype(np.int64)
+    return correlations, tails / tails[0], np.maximum(tails / tails[0], binomial[opposed_counts])
 
-    def __init__(self, columns: Columns, band_size: float) -> None:
-        size, squares = max(round(band_size), 2), np.square(columns)
-        angles = np.linspace(0, math.pi / 2, 2048)
-        self._correlations = np.cos(angles)[::-1]
-        tails = np.cumsum(np.sin(angles) ** (size - 2))[::-1]
-        self._tails = tails / tails[0]
-        if size * np.vecdot(squares, squares).mean() < _MAX_BINARY_KURTOSIS:
-            tails = np.cumsum([math.comb(size, count) / 2 ** (size - 1) for count in range(size)])
-            opposed_counts = size * (1 - self._correlations + 10 * _TOLERANCE) // 2
-            self._tails = np.maximum(self._tails, tails[opposed_counts.astype(np.int64)])
 
-    def compute_tails(self, correlations: Floats) -> Floats:
-        return np.asarray(np.interp(correlations, self._correlations, self._tails))
-
-    def compute_quantile(self, tail: float) -> float:
-        return float(self._correlations[self._tails <= tail].min(initial=2.0))
+def _measure_surprises(tails: Floats, channel_count: int, size: int) -> Floats:
+    """Return Chernoff's bound of a Poisson law, for the number of pairs up to each of `tails`."""
+    ranks = np.arange(1, len(tails) + 1)
+    ratios = np.clip(channel_count * (channel_count - 1) / 2 * tails / ranks, 1e-300, 1)
+    return np.asarray(
+        np.ceil(ranks / (1 + size / _ROWS_PER_RECURRENCE)) * (ratios - 1 - np.log(ratios))
+    )
 
 
 def find_irregular_pairs(
@@ -70,15 +69,19 @@ def find_irregular_pairs(
     Return None if the unit `columns` have no more than independent ones.
     """
     count, size = columns.shape
-    law = _NullLaw(columns, band_size)
-    min_correlation = law.compute_quantile(_FALSE_PARTNER_COUNT / count)
+    grid, gaussian_tails, general_tails = _tabulate_null_laws(max(round(band_size), 2))
+    min_correlation = float(grid[gaussian_tails <= _FALSE_PARTNER_COUNT / count].min(initial=1.0))
     channels, correlations = _list_pairs(columns, min_correlation)
     is_new = (partners[:, channels[:, 0]] != channels[:, 1]).all(axis=0)
     channels, correlations = channels[is_new], correlations[is_new]
-    # Chernoff's bound of a Poisson law, for the number of pairs up to each rank.
-    ranks, tails = np.arange(1, len(channels) + 1), law.compute_tails(correlations)
-    ratios = np.clip(count * (count - 1) / 2 * tails / ranks, 1e-300, 1)
-    surprises = np.ceil(ranks / (1 + size / _ROWS_PER_RECURRENCE)) * (ratios - 1 - np.log(ratios))
+    # Whatever the entries' tails, chance correlates as many pairs negatively. A filter does not.
+    ranks, signs = np.arange(1, len(channels) + 1), np.sign(np.vecdot(*columns[channels.T]))
+    codes = channels @ [count, 1]
+    signs[np.isin(codes - count - 1, codes)] = 0  # A circulant matrix repeats the preceding pair.
+    is_one_sided = np.abs(np.cumsum(signs)) > _MIN_SIGN_SIGMA * np.sqrt(np.cumsum(signs**2))
+    tails = np.interp(correlations, grid, general_tails)
+    tails[is_one_sided] = np.interp(correlations[is_one_sided], grid, gaussian_tails)
+    surprises = _measure_surprises(tails, count, size)
     is_significant = surprises > _MIN_SURPRISE
     if is_transform:
         is_significant &= count * tails < _MAX_TRANSFORM_CHANCE
@@ -99,7 +102,9 @@ def find_irregular_pairs(
     marginal_count = np.sum(correlations < min_correlation + (1 - min_correlation**2) / size**0.5)
     chance_count = max(_FALSE_PARTNER_COUNT * count / 2, size)  # N near M gives more.
     is_complete = (
-        min_correlation < _MAX_MISSED_CORRELATION
+        not is_one_sided[-1]
+        or abs(signs.mean()) < _MIN_SIGN_MEAN
+        or min_correlation < _MAX_MISSED_CORRELATION
         or redundancy < _MAX_INCOMPLETE_REDUNDANCY
         or len(channels) < _MIN_MARGINAL_RATIO * max(map(len, surrogates))
         or marginal_count < _MIN_MARGINAL_RATIO * chance_count + 3 * math.sqrt(chance_count)
@@ -110,7 +115,7 @@ def find_irregular_pairs(
 def _list_pairs(columns: Columns, min_correlation: float) -> tuple[Integers, Floats]:
     """List each column's strongest pairs with later columns, up to `MAX_PARTNER_COUNT`."""
     channels, correlations = [np.zeros((0, 2), np.int64)], [np.zeros(0)]
-    for start in range(0, len(columns) * (min_correlation <= 1), _BLOCK_SIZE):
+    for start in range(0, len(columns), _BLOCK_SIZE):
         products = columns[start : start + _BLOCK_SIZE] @ columns[start:].T
         np.abs(products, out=products)
         products[np.tril_indices(len(products))] = 0

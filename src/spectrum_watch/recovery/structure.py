@@ -40,7 +40,7 @@ _MAX_SUB_BAND_FRACTION = 0.75
 _BLOCK_SIZE, _MIN_BLOCK_COUNT = 16, 8
 _MIN_BLOCK_CONTRAST = 0.5
 """The variance of a block's row energies, if those have a mean of 1. Half of the rows give 1."""
-_MIN_SHIFT_CORRELATION = 0.7
+_MIN_SHIFT_CORRELATION, _MIN_TOEPLITZ_CORRELATION = 0.7, 0.85
 _MAX_REDUNDANCY = 4.0
 """Rows that are more correlated than such partners explain are whitened in any case."""
 _MIN_CONCENTRATION_RATIO = 2.0
@@ -103,7 +103,9 @@ def _analyze_prepared(
     if searches_bands:
         matrix, bands = _find_rotated_bands(matrix, bands, redundancy, is_transform)
         columns = matrix.columns
-    compares_blocks = searches_bands and not (is_transform or _is_circulant(columns))
+    compares_blocks = searches_bands and not (
+        is_transform or _is_circulant(columns) or _is_toeplitz(columns)
+    )
     if compares_blocks and not bands.is_disjoint:
         labels = find_row_bands(columns, redundancy)
         if labels is not None and labels.max() > bands.labels.max():
@@ -155,6 +157,14 @@ def _is_circulant(columns: Columns) -> bool:
     spectra = np.fft.rfft(rows / np.linalg.norm(rows, axis=1, keepdims=True).clip(_MIN_ENTRY))
     correlations = np.fft.irfft(spectra[1:] * spectra[:-1].conj(), len(columns))
     return bool(np.median(correlations[:, 1:].max(axis=1)) > _MIN_SHIFT_CORRELATION)
+
+
+def _is_toeplitz(columns: Columns) -> bool:
+    """Return whether the correlation of the columns n and m is nearly f(n - m) + g(n + m). That
+    holds for shifts of one sequence and for sinusoids, however the rows are mixed."""
+    sums, middles, lag = columns[:-2] + columns[2:], columns[1:-1], len(columns) // 3
+    first, second = np.vecdot(sums[lag:], middles[:-lag]), np.vecdot(middles[lag:], sums[:-lag])
+    return bool(2 * first @ second > _MIN_TOEPLITZ_CORRELATION * (first @ first + second @ second))
 
 
 def _create_structure(
