@@ -26,7 +26,7 @@ The sweeps had 48 or 100 receivers and shapes from 16 × 32 to 64 × 2,048. Sub-
 - Rotated ±1, sparse and heavy-tailed matrices were refused in 9 of 24 worlds: their tails hide in a Gaussian-looking basis. Chance correlates as many pairs negatively, so a refusal now needs pairs of mostly one sign.
 - The blocks of random convolutions and sinusoids really differ, but at each receiver in another way. The tests skip circulant rows and sinusoids in any basis, and a few rows alone cannot pass them.
 
-**False refusals.** 42 families, 14 of them with rotated or mixed rows, at 14 shapes from 8 × 9 to 64 × 2,048, with up to 160 matrices each, gave none, and no Gaussian or ±1 matrix got a correction.
+**False refusals.** 42 families, 14 of them with rotated or mixed rows, at 14 shapes from 8 × 9 to 64 × 2,048, with up to 160 matrices each, gave one (a rotated circulant matrix at 64 × 128), and no Gaussian or ±1 matrix got a correction.
 The thresholds are set for about 1e-9 by normal and Poisson approximations, which so few matrices cannot confirm. Some rotated Hadamard and low-rank matrices get sub-bands that they may not need.
 
 **Random worlds.** `python -m benchmarks.ground_truth --scramble --first-seed 20000 --world-count 144 --frame-count 3`, before the rule on signs: one of 130 accepted worlds listed idle channels.

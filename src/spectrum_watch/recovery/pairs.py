@@ -62,7 +62,7 @@ def _measure_surprises(tails: Floats, channel_count: int, size: int) -> Floats:
 
 
 def find_irregular_pairs(
-    columns: Columns, partners: Integers, band_size: float, is_transform: bool
+    columns: Columns, partners: Integers, band_size: float, is_transform: bool, is_whitened: bool
 ) -> Pairs | None:
     """Return the correlated pairs that are not in `partners`.
 
@@ -80,7 +80,8 @@ def find_irregular_pairs(
     signs[np.isin(codes - count - 1, codes)] = 0  # A circulant matrix repeats the preceding pair.
     is_one_sided = np.abs(np.cumsum(signs)) > _MIN_SIGN_SIGMA * np.sqrt(np.cumsum(signs**2))
     tails = np.interp(correlations, grid, general_tails)
-    tails[is_one_sided] = np.interp(correlations[is_one_sided], grid, gaussian_tails)
+    if not is_whitened:  # Non-negative entries are whitened, and their pairs stay one-sided.
+        tails[is_one_sided] = np.interp(correlations[is_one_sided], grid, gaussian_tails)
     surprises = _measure_surprises(tails, count, size)
     is_significant = surprises > _MIN_SURPRISE
     if is_transform:

@@ -113,7 +113,9 @@ def _analyze_prepared(
     structure, pairs = _create_structure(columns, orthogonality, bands, partners, share), None
     # Sparse columns are often equal by chance, and every term of theirs is confirmed.
     if not (skips_search or structure.concentration):
-        pairs = find_irregular_pairs(columns, partners, structure.band_size, is_transform)
+        pairs = find_irregular_pairs(
+            columns, partners, structure.band_size, is_transform, matrix.row_spread > 0
+        )
     if pairs:
         partners, redundancy = add_partners(partners, pairs), redundancy + pairs.redundancy - 1
         share = min(share, measure_partner_share(columns, partners, pairs.certain_channels))
