@@ -2,7 +2,13 @@ from statistics import mean
 
 import pytest
 
-from spectrum_watch.coordinator.window import MAIN_POLICY, MAX_WINDOW_SIZE, RECOVERY_POLICY, Window
+from spectrum_watch.coordinator.window import (
+    MAIN_POLICY,
+    MAX_WINDOW_SIZE,
+    RECOVERY_POLICY,
+    CompletionLimit,
+    Window,
+)
 from tests.simulator.cluster import create_configuration
 
 CONFIGURATION = create_configuration(1, 1)
@@ -39,3 +45,12 @@ def test_baseline_of_an_earlier_delay_does_not_keep_the_window_open():
     run_ticks(window, lambda _: 0.7)
     assert max(run_ticks(window, lambda size: 0.01 + size / 20000)) < 0.07
     assert max(run_ticks(window, lambda size: 0.01 + size / 500)) < 0.1
+
+
+def test_overload_ends_only_when_frames_complete_without_queueing():
+    limit = CompletionLimit(CONFIGURATION)
+    limit.advance_tick(1.0)
+    assert {limit.advance_tick(0.0) for _ in range(1000)} == {MAIN_POLICY.min_size}
+    for _ in range(60):
+        limit.record_completion()
+    assert limit.advance_tick(0.0) == MAX_WINDOW_SIZE

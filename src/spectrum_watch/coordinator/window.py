@@ -15,7 +15,8 @@ GROWTH_SPEED = 3
 SPARE_BUDGETS = 2
 """The window exceeds the frames in flight by no more than end in this time, and its minimum."""
 IDLE_QUEUEING_BUDGETS, PEAK_BUDGETS = 0.25, 4
-"""The fleet is idle below this queueing. Its peak decays with this time constant."""
+"""The fleet is idle below this queueing. Its peak decays with this time constant, counted in
+completed frames: a fleet whose frames all await one slow receiver has no queue either."""
 BASELINE_FACTOR = 1.25
 BASELINE_BUDGETS = 2.5
 """The time constant with which the baseline falls."""
@@ -47,18 +48,18 @@ class CompletionLimit:
         frames_per_tick = timing.tick_period_ms / configuration.band.frame_period_ms
         self._decay = math.exp(-frames_per_tick / MAX_WINDOW_SIZE)
         self._idle_queueing_s = IDLE_QUEUEING_BUDGETS * timing.latency_budget_ms / 1000
-        self._peak_decay = math.exp(
-            -timing.tick_period_ms / timing.latency_budget_ms / PEAK_BUDGETS
-        )
+        frame_budgets = configuration.band.frame_period_ms / timing.latency_budget_ms
+        self._peak_decay = math.exp(-frame_budgets / PEAK_BUDGETS)
         self._completed_count = self._peak_queueing_s = 0.0
 
     def record_completion(self) -> None:
         self._completed_count += 1
+        self._peak_queueing_s *= self._peak_decay
 
     def advance_tick(self, queueing_s: float) -> float:
         """Return the limit."""
         self._completed_count *= self._decay
-        self._peak_queueing_s = max(self._peak_decay * self._peak_queueing_s, queueing_s)
+        self._peak_queueing_s = max(self._peak_queueing_s, queueing_s)
         if self._peak_queueing_s <= self._idle_queueing_s:
             return MAX_WINDOW_SIZE
         return MAIN_POLICY.min_size + self._completed_count
