@@ -35,7 +35,6 @@ from spectrum_watch.recovery.quiet_levels import QuietLevels
 from spectrum_watch.recovery.reference import Reference, ReferenceResult
 from spectrum_watch.recovery.sums import ScoreSum, sum_payloads
 from spectrum_watch.simulation.scenarios import SCENARIOS, MatrixKind, RadioArray, Scenario
-from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 
 RESULT_LAG = {False: 3, True: 12}
 """The age in frames of the newest solved frame, without and with costly round trips."""
@@ -190,7 +189,7 @@ class Fleet:
     ) -> AnyQuery | Occupancy:
         """Append `query`'s iteration to `iterations`. Return the result or the next query."""
         shape, policy = self.shape, Policy(len(arrivals), self.is_round_trip_costly)
-        is_pinned = len(iterations) >= MAX_UNPINNED_ITERATION_COUNT
+        is_pinned = search.requires_fixed_contributors(iterations, policy)
         is_early = self.schedule is Schedule.EARLY and not is_pinned
         share = EARLY_SHARE if iterations else self.first_share
         early_count = round(share * len(arrivals)) if is_early else len(arrivals)

@@ -5,6 +5,7 @@ See journal/decisions/scheduling/request-timing.md.
 
 python -m experiments.scheduling_variants RECEIVER_COUNT SCENARIO LINKS ROUND_COUNT VARIANT ...
 
+SCENARIO:SEED repeats the same traffic for every variant.
 A variant is `default`, or comma-separated NAME=VALUE pairs with the names of `SETTINGS`.
 """
 
@@ -25,7 +26,7 @@ from spectrum_watch.aggregator.machine import Aggregator
 from spectrum_watch.cluster.provisioning import Layout, create_cluster
 from spectrum_watch.coordinator import delays, routing
 from spectrum_watch.coordinator.machine import Coordinator
-from spectrum_watch.recovery import preview
+from spectrum_watch.recovery import planner, preview
 from spectrum_watch.simulation import usage
 from spectrum_watch.simulation.geography import create_locations
 from spectrum_watch.simulation.harness import SimulatedCluster, connect_subscriber
@@ -34,6 +35,7 @@ from spectrum_watch.simulation.network import Network
 from spectrum_watch.simulation.scenarios import Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 from spectrum_watch.simulation.stages import compute_means, summarize_stages
+from spectrum_watch.simulation.traffic import RandomTraffic
 from spectrum_watch.solver import attempt, exclusion_budget
 from spectrum_watch.solver.machine import Solver
 
@@ -55,6 +57,8 @@ SETTINGS = {
     "min_lead": (pacing, "MIN_LEAD_FRACTION"),
     "max_lead": (pacing, "MAX_LEAD_FRACTION"),
     "release": (pacing, "RELEASE_TIME_S"),
+    "pipelined": (planner, "_MAX_PIPELINED_PLAN_COUNT"),
+    "urgent": (attempt, "FIRST_URGENT_ITERATION"),
     "preview": (preview, "MAX_FRACTION"),
     "congested": (pacing, "CONGESTED_QUEUEING_TICKS"),
     "hold": (pacing, "MAX_CONGESTION_S"),
@@ -108,6 +112,14 @@ def follow_variants(variants: list[str]) -> None:
     pacing.Pacing.add_queueing_sample = record_sample
 
 
+def repeat_traffic(first_frame: int) -> None:
+    """Give every slice the same emitters, with new fading and noise."""
+    get_emitters = RandomTraffic.get_emitters
+    RandomTraffic.get_emitters = lambda self, frame: get_emitters(
+        self, first_frame + frame % SLICE_FRAME_COUNT
+    )
+
+
 def format_stages(stages_ms: dict[str, float], min_ms: float = 0.5) -> str:
     return " ".join(
         f"{name[:3]}{name[-1] * name[-1].isdigit()}={value:.0f}"
@@ -134,7 +146,10 @@ def print_slowest_episodes(subscriber, frames: range, table: np.ndarray) -> None
 
 
 def compare_variants(count: int, scenario: str, links: str, rounds: int, variants: list[str]):
-    seed, rows = secrets.randbelow(2**31), []
+    scenario, _, seed_text = scenario.partition(":")
+    seed, rows = int(seed_text or secrets.randbelow(2**31)), []
+    if seed_text:
+        repeat_traffic(0)
     network = Network(assign_links(links, count, seed))
     layout = network.assign_hosts(Layout(create_locations(range(count)), tls=True))
     follow_variants(variants)

@@ -19,7 +19,7 @@ from spectrum_watch.cluster.provisioning import choose_aggregator_count
 from spectrum_watch.configuration import Band, Endpoint, ReceiverSite, Timing
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.fusion import Request, Sums
-from spectrum_watch.recovery import preview
+from spectrum_watch.recovery import planner, preview
 from spectrum_watch.simulation.scenarios import SCENARIOS, Scenario
 from spectrum_watch.simulation.sources import ScenarioSource
 from spectrum_watch.simulation.stages import compute_means
@@ -33,6 +33,9 @@ VARIANTS = {
     "no-preview": lambda: patch.object(preview, "MAX_FRACTION", 0),
     "narrow": lambda: patch.object(attempt, "MAX_CHEAP_PATH_DELAY_S", 1),
     **{name: partial(patch.dict, SCENARIOS, mixed=item) for name, item in SCENARIOS.items()},
+    "no-pipelining": lambda: patch.object(planner.Policy, "is_pipelined", False),
+    "no-urgency": lambda: patch.object(attempt, "FIRST_URGENT_ITERATION", 1000),
+    "no-replaced": lambda: patch.object(attempt.Attempt, "_check_replaced", lambda *_: False),
     "no-skipping": lambda: patch.object(Pacing, "get_skipping", lambda *_: 0),
     "no-loss": lambda: patch.object(
         world.World,

@@ -8,11 +8,15 @@ from spectrum_watch.protocol.records import LIMIT_BOUND
 from spectrum_watch.recovery import methods
 from spectrum_watch.recovery.iteration import Iteration
 from spectrum_watch.recovery.occupancy import Occupancy
-from spectrum_watch.recovery.planner import Policy, plan_first_query, plan_query
+from spectrum_watch.recovery.planner import (
+    Policy,
+    count_unpinned_iterations,
+    plan_first_query,
+    plan_query,
+)
 from spectrum_watch.recovery.statistics import compute_threshold
 from spectrum_watch.recovery.sums import ScoreSum
 from spectrum_watch.recovery.verifier import verify_frame
-from spectrum_watch.solver.attempt import MAX_UNPINNED_ITERATION_COUNT
 from tests.recovery.support import Band, compute_scores
 
 
@@ -167,11 +171,12 @@ def test_frame_verifies_if_awaited_receivers_miss_deadlines(large_band, late_cyc
 
     As in a coordinator, those that miss an iteration with pinned contributors are not asked again.
     """
+    unpinned_count = count_unpinned_iterations(large_band.shape, [], Policy(300, False))
     for seed in range(25):
         frame = large_band.create_co_sited_frame(seed)
 
         def collect(query, number, frame=frame):
-            indices = range(min(number - 1, MAX_UNPINNED_ITERATION_COUNT), number)
+            indices = range(min(number - 1, unpinned_count), number)
             is_late = any(late_cycle[index % len(late_cycle)] for index in indices)
             timely = {r: y for r, y in encode_measurements(frame).items() if r % 6 or not is_late}
             return large_band.fleet.collect(query, timely)

@@ -45,12 +45,14 @@ def test_frequent_stalls_keep_the_participation():
 def test_query_that_only_lacks_answers_is_not_replaced(monkeypatch):
     verify_frame = FrameSearch.verify_frame
 
+    def is_complete(iterations):
+        return iterations[-1].total.contributors.bit_count() >= 38
+
     def verify_complete_frame(search, iterations):
-        is_complete = iterations[-1].total.contributors.bit_count() >= 38
-        return verify_frame(search, iterations) if is_complete else None
+        return verify_frame(search, iterations) if is_complete(iterations) else None
 
     monkeypatch.setattr(FrameSearch, "verify_frame", verify_complete_frame)
-    monkeypatch.setattr(FrameSearch, "requires_all_replies", lambda _, x, __: len(x) == 1)
+    monkeypatch.setattr(FrameSearch, "requires_all_replies", lambda _, x, __: is_complete(x))
     monkeypatch.setattr(FrameSearch, "is_final_query", lambda *_: False)
     *_, records = run_with_stalls(1, 3)
     assert {record.iterations for record in records} == {2}

@@ -72,7 +72,7 @@ class Aggregator(StateMachine):
         self._table = TaskTable(Shape(band.projection_count, band.channel_count), self.counters)
         self._levels = LevelMerger(self.send)
         self._credits = CreditTable()
-        self._pacing = Pacing(self._tick_period_s, len(configuration.receivers))
+        self._pacing = Pacing(self._tick_period_s)
         self._healths: dict[int, Health] = {}
         self._linked = 0
         """The keys of `_healths`."""
@@ -89,7 +89,9 @@ class Aggregator(StateMachine):
         self._assigned = self._suspects = 0
         self._due = 0
         """The receivers that get a request in the next tick, whatever their period."""
-        self._has_planned_query = self._was_urgent_sent = self._has_lost_link = False
+        self._prompt = 0
+        """The receivers that get a request in this step."""
+        self._was_urgent_sent = self._has_lost_link = False
         self._sequence = self._tick = 0
         self._idle_request_time = 0.0
         self._latest_orders: dict[NodeId, Orders] = {}
@@ -229,7 +231,9 @@ class Aggregator(StateMachine):
             receivers = decode_bitmap(order.receivers)
             self._table.open_task(solver, order, receivers, usable, self._suspects, now)
             self._due |= receivers & ~self._assigned
-            self._has_planned_query |= order.is_hurried and order.task_id != order.first_task_id
+            if order.is_hurried and order.task_id != order.first_task_id:
+                self._prompt |= self._pacing.urgent
+            self._prompt |= self._pacing.critical * order.is_urgent
         for first_task_id in message.closed:
             self._table.close_attempt(solver, first_task_id)
 
@@ -243,15 +247,16 @@ class Aggregator(StateMachine):
         if tick > self._tick or tick < self._tick - 1:  # A new lead can repeat one.
             if self._table.tasks:
                 skipping = pacing.get_skipping(self._tick, tick)
+                if skipping and not pacing.level:  # A request also wakes a receiver's held tasks.
+                    skipping &= ~self._table.unawaited_receivers
                 due = self._assigned & ~skipping & ~(pacing.urgent * self._was_urgent_sent)
             if now >= self._idle_request_time:
                 self._idle_request_time = now + IDLE_REQUEST_PERIOD_S
                 due |= decode_bitmap(assignment.probed) | self._assigned * (not self._table.tasks)
             due, self._due = due | self._due, 0
             self._tick, self._was_urgent_sent = tick, False
-        if self._has_planned_query:
-            self._has_planned_query, self._was_urgent_sent = False, True
-            due |= pacing.urgent
+        if self._prompt:
+            due, self._prompt, self._was_urgent_sent = due | self._prompt, 0, True
         self._send_requests(due & self._linked, assignment, clock_time, now)
         return now + (tick + 1 - ticks) * self._tick_period_s
 
@@ -299,6 +304,7 @@ class Aggregator(StateMachine):
         awaited_s = np.sort(awaited_s[awaited_s < math.inf])
         self._pacing.add_queueing_sample(credits.compute_queueing_s() * bool(self._assigned), now)
         waits_s = self._pacing.assign_periods(ids, credits.get_path_delays_s(ids), awaited_s)
+        self._table.slow_receivers = self._pacing.slow
         probed = decode_bitmap(assignment.probed) & self._linked & ~self._assigned
         ids = np.concatenate((ids, unpack_ids(probed)))
         samples_s, ages_s = credits.measure_delays_s(ids, now)

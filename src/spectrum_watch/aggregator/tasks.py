@@ -1,16 +1,18 @@
 """An aggregator's open tasks, and when their answers go to the solvers. No I/O.
 
 Each answer enters exactly one sum. An attempt is reported when most receivers have answered its
-first task, so that the next query can be planned; at a later task's preview; when all have answered
-its latest; and from that task's deadline on. A receiver stays in a task until it answers, is
-returned, or the solver closes the attempt, so the leader's window bounds the table. Sets of
-receivers are bitmaps.
+first task, so that the next query can be planned; at a later task's preview, and when only its slow
+links are missing; when all have answered its latest; and from that task's deadline on. A receiver
+stays in a task until it answers, is returned, or the solver closes the attempt, so the leader's
+window bounds the table. Sets of receivers are bitmaps.
 """
 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import reduce
+from operator import or_
 
 from spectrum_watch.configuration import NodeId
 from spectrum_watch.protocol.bitmaps import encode_bitmap
@@ -29,6 +31,8 @@ from spectrum_watch.recovery.sums import sum_payloads
 
 OVERDUE_REPORT_COUNT = 16
 """After a deadline, the most reports within the time that the task was given."""
+LATE_FAST_FRACTION = 0.03
+"""Of the receivers, which a report that omits the slow links does not await either."""
 MAX_REQUEST_BYTES, MAX_SUMS_BYTES = 128 << 10, 4 << 20
 """Of queries and of sums, from which a message is full. Its link's limit allows one more item."""
 
@@ -57,8 +61,8 @@ class OpenTask:
     timely_receivers: int = 0
     """Those that are not suspect, and not known to lack the measurement. If pending, they are
     awaited."""
-    report_count: int = 0
-    """The task is reported as soon as no more than this many receivers are awaited."""
+    report_counts: list[int] = field(default_factory=list)
+    """The task is reported when the number of awaited receivers falls to each of these."""
     payloads: dict[int, bytes] = field(default_factory=dict)
     outcomes: dict[Outcome, int] = field(default_factory=dict)
     returned_receivers: int = 0
@@ -74,6 +78,8 @@ class TaskTable:
         self._shape = shape
         self._counters = counters
         self._next_id = 0
+        self.slow_receivers = 0
+        """Those whose links take longer than most. The caller sets it."""
         self.tasks: dict[int, OpenTask] = {}
         self._attempts: dict[tuple[NodeId, int], _Attempt] = {}
         """By solver and `Order.first_task_id`."""
@@ -83,6 +89,12 @@ class TaskTable:
     @property
     def report_time(self) -> float:
         return min([attempt.report_time for attempt in self._unreported], default=math.inf)
+
+    @property
+    def unawaited_receivers(self) -> int:
+        """Those with a pending task that does not await them."""
+        pending = [x.pending_receivers & ~x.timely_receivers for x in self.tasks.values()]
+        return reduce(or_, pending, 0)
 
     def open_task(
         self, solver: NodeId, order: Order, receivers: int, usable: int, suspects: int, now: float
@@ -104,12 +116,20 @@ class TaskTable:
         entry.pending_receivers |= receivers
         entry.unsent_receivers |= asked
         entry.timely_receivers |= asked & ~suspects
-        is_first = order.task_id == order.first_task_id
-        fraction = EARLY_REPORT_FRACTION if is_first else order.preview_fraction
-        awaited_count = (entry.pending_receivers & entry.timely_receivers).bit_count()
-        entry.report_count = int(order.is_hurried * (1 - fraction) * awaited_count)
+        awaited = entry.pending_receivers & entry.timely_receivers
+        entry.report_counts = [0, *self._list_early_counts(order, awaited)]
         self._unsent[entry] = None
         self._return_receivers(entry, receivers & ~usable)
+
+    def _list_early_counts(self, order: Order, awaited: int) -> list[int]:
+        """Return with how many of `awaited` missing a solver may plan the next query."""
+        count, slow_count = awaited.bit_count(), (awaited & self.slow_receivers).bit_count()
+        if not order.is_hurried:
+            return []
+        if order.task_id == order.first_task_id:
+            return [int((1 - EARLY_REPORT_FRACTION) * count)]
+        counts = [int((1 - order.preview_fraction) * count)]
+        return [*counts, slow_count + int(LATE_FAST_FRACTION * count)] if slow_count else counts
 
     def take_unsent_tasks(
         self, receivers: int, saved_end_frame: int
@@ -216,8 +236,9 @@ class TaskTable:
     def _schedule_report(self, entry: OpenTask) -> None:
         attempt, awaited = entry.attempt, entry.pending_receivers & entry.timely_receivers
         self._unreported[attempt] = None
-        if awaited.bit_count() <= entry.report_count or not entry.pending_receivers:
-            entry.report_count = 0 if awaited else -1
+        count = awaited.bit_count()
+        if count <= max(entry.report_counts, default=-1) or not entry.pending_receivers:
+            entry.report_counts = [item for item in entry.report_counts if item < count]
             if entry.order.task_id == attempt.latest_task_id:
                 attempt.report_time = -math.inf
 

@@ -101,6 +101,8 @@ class Order(Struct, array_like=True, frozen=True, gc=False):
     """Whether a first task is reported early, and a later one is sent before the next tick."""
     preview_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
     """A hurried later task is reported as soon as this fraction of its receivers have answered."""
+    is_urgent: bool = False
+    """Whether all but the fastest links get it before the next tick, so that another can follow."""
 
 
 class Orders(Message, frozen=True, tag=20):

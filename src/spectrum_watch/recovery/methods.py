@@ -95,6 +95,13 @@ class FrameSearch:
             return planner.requires_all_replies(self.shape, somp, policy)
         return not self._needs_measurement(covariance)  # More answers may show a dense band.
 
+    def requires_fixed_contributors(
+        self, iterations: Sequence[AnyIteration], policy: Policy
+    ) -> bool:
+        """Return whether no receiver may miss a deadline or rejoin in the next iterations."""
+        somp, _ = _split_iterations(iterations)
+        return len(iterations) >= planner.count_unpinned_iterations(self.shape, somp, policy)
+
     def plan_query(self, iterations: Sequence[AnyIteration], policy: Policy) -> AnyQuery:
         """Return the query that follows `iterations`, which did not verify."""
         somp, covariance = _split_iterations(iterations)

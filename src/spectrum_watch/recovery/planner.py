@@ -51,8 +51,11 @@ from spectrum_watch.recovery.votes import ProposalWidth
 _STATE_BYTE_COUNT = 25
 """About the least that one more state adds to an answer."""
 _MIN_FIRST_PROPOSALS_PER_CHANNEL = 6
-_MAX_EARLY_PLAN_COUNT = 2
-"""Later plans must predict close contests, which a partial sum cannot."""
+_MAX_EARLY_PLAN_COUNT, _MAX_PIPELINED_PLAN_COUNT = 2, 10
+"""The iterations after which a query may be planned from part of the answers. Such a query covers
+the whole path, while later ones continue from the verified state."""
+_DEADLINE_PLAN_COUNT = 2
+"""After the early plans, this many iterations run to their deadlines with all receivers asked."""
 _MIN_DEPTH = 3
 """With coherent matrices, a query covers this many steps more than twice the last one verified."""
 _MIN_STEADY_SHARE = 0.75
@@ -102,10 +105,10 @@ class Budget:
     """The fraction of the contributors that is assumed to change between iterations."""
     second_stage: Stage
     middle_stage: Stage
-    """From the third iteration up to _FIRST_LATE_ITERATION."""
+    """From the third iteration up to the first with fixed contributors."""
 
-    def get_stage(self, iteration_number: int) -> Stage:
-        if iteration_number >= _FIRST_LATE_ITERATION:
+    def get_stage(self, iteration_number: int, unpinned_count: int) -> Stage:
+        if iteration_number > unpinned_count + 1:
             return _LATE_STAGE
         return self.second_stage if iteration_number == 2 else self.middle_stage
 
@@ -132,7 +135,6 @@ _SMALL_FLEET_BUDGET = replace(
 _MAX_SMALL_FLEET_COUNT = 128
 _OVERFULL_STAGE = Stage(Effort(1.5, 1, 1, 1), 200)
 """A second query cannot verify so many channels. It only has to count them."""
-_FIRST_LATE_ITERATION = 6
 _LATE_STAGE = Stage(Effort(3.0, 64, 1600, 128), 2000)
 
 
@@ -141,10 +143,18 @@ class Policy:
     expected_count: int
     """The number of receivers that have answered or are still awaited."""
     is_round_trip_costly: bool
+    is_short_of_cpu: bool = False
+    """Then bytes are dearer than a costly round trip."""
+
+    @property
+    def is_pipelined(self) -> bool:
+        """Whether each query follows the fast links' answers. That takes more bytes, and a small
+        fleet has none to spare."""
+        return self.is_round_trip_costly and self.expected_count > _MAX_SMALL_FLEET_COUNT
 
     @property
     def budget(self) -> Budget:
-        if not self.is_round_trip_costly:
+        if not self.is_round_trip_costly or self.is_short_of_cpu:
             return CHEAP_ROUND_TRIP_BUDGET
         if self.expected_count <= _MAX_SMALL_FLEET_COUNT:
             return _SMALL_FLEET_BUDGET
@@ -224,8 +234,9 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     is_dependent = any(item.decode_evidence(shape).has_dependent_terms for item in iterations)
     iterations = exclude_audits(iterations)
     timely_counts = _list_timely_counts(iterations[-1])
-    count = _predict_contributor_count(timely_counts, policy)
-    start = _choose_start(shape, iterations, count)
+    unpinned_count = count_unpinned_iterations(shape, iterations, policy)
+    count = _predict_contributor_count(timely_counts, unpinned_count, policy)
+    start = _choose_start(shape, iterations, count, policy)
     if start and start.stalled_count >= _MAX_STALLED_COUNT and len(iterations) > HISTORY_LENGTH:
         table = iterations[-1].decode_evidence(shape).table
         guesses = table.channels[np.argsort(-table.peak_terms, kind="stable")]
@@ -239,7 +250,8 @@ def plan_query(shape: Shape, iterations: Sequence[Iteration], policy: Policy) ->
     number += _is_order_known(iterations[-1].query, model)
     price = float(budget.iteration_price * budget.price_growth ** min(number - 2, 3))
     # A frame that resists gets more effort, and other noise, so that a plan does not repeat.
-    effort, max_byte_count, min_presence, state_factor, scan_factor = budget.get_stage(number)
+    stage = budget.get_stage(number, unpinned_count)
+    effort, max_byte_count, min_presence, state_factor, scan_factor = stage
     state_price, scan_price = state_factor * price, scan_factor * price
     if number == 2 and model.candidates["presence"].sum() > shape.max_support_size + 1:
         effort, max_byte_count, *_ = _OVERFULL_STAGE
@@ -286,10 +298,8 @@ def _choose_preview(previous: Query, policy: Policy) -> float | None:
 
     In a small fleet the threshold itself is about 10 sigma, so no score proves a clear channel.
     """
-    if policy.expected_count <= _MAX_SMALL_FLEET_COUNT:
-        return None
     hints = previous.hints if isinstance(previous, _AnnotatedQuery) else None
-    if policy.is_round_trip_costly and hints and not hints.is_coherent:
+    if policy.is_pipelined and hints and not hints.is_coherent:
         return choose_preview_fraction(hints.min_score)
     return None
 
@@ -300,7 +310,9 @@ def _limit_depth(paths: Paths, max_size: int) -> None:
     paths.visit_probabilities[is_deep] = paths.is_trunk[is_deep] = 0
 
 
-def _choose_start(shape: Shape, iterations: Sequence[Iteration], count: int) -> Progress | None:
+def _choose_start(
+    shape: Shape, iterations: Sequence[Iteration], count: int, policy: Policy
+) -> Progress | None:
     """Return the verified progress if the next `count` contributors are probably the last ones.
 
     Otherwise the query must cover the whole path.
@@ -308,17 +320,36 @@ def _choose_start(shape: Shape, iterations: Sequence[Iteration], count: int) -> 
     contributors = iterations[-1].total.contributors
     if len(iterations) < 2 or iterations[-2].total.contributors != contributors:
         return None
-    if len(iterations) <= _MAX_EARLY_PLAN_COUNT and count != contributors.bit_count():
+    is_early = len(iterations) <= _count_early_plans(shape, iterations, policy)
+    if is_early and count != contributors.bit_count():
         return None
     return follow_path(shape, iterations, contributors.bit_count())[0]
 
 
+def _count_early_plans(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> int:
+    """Without the verifier's bounds each state needs a scan, so no query covers the whole path."""
+    if not (policy.is_pipelined and iterations):
+        return _MAX_EARLY_PLAN_COUNT
+    retained = omit_lossy_iteration(shape, iterations)
+    is_coherent = derive_criterion(shape, retained, policy.expected_count).is_coherent
+    return _MAX_EARLY_PLAN_COUNT if is_coherent else _MAX_PIPELINED_PLAN_COUNT
+
+
+def count_unpinned_iterations(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> int:
+    """Return after how many iterations the contributors must stay fixed, so that a frame ends.
+    The verifier starts again whenever they change."""
+    return _count_early_plans(shape, iterations, policy) + _DEADLINE_PLAN_COUNT
+
+
 def requires_all_replies(shape: Shape, iterations: Sequence[Iteration], policy: Policy) -> bool:
     """Return whether the last iteration should be complete before another query is planned."""
-    if len(iterations) > _MAX_EARLY_PLAN_COUNT or iterations[-1].query.is_audit:
+    if iterations[-1].query.is_audit:
+        return True
+    searches = exclude_audits(iterations)
+    if len(iterations) > _count_early_plans(shape, searches, policy):
         return True
     count = max(policy.expected_count, iterations[-1].total.contributors.bit_count())
-    return len(follow_path(shape, iterations, count)[1]) > 0
+    return len(follow_path(shape, searches, count)[1]) > 0
 
 
 def _list_timely_counts(iteration: Iteration) -> tuple[int, ...]:
@@ -329,14 +360,16 @@ def _list_timely_counts(iteration: Iteration) -> tuple[int, ...]:
     return *earlier_counts, iteration.total.contributors.bit_count()
 
 
-def _predict_contributor_count(timely_counts: Sequence[int], policy: Policy) -> int:
+def _predict_contributor_count(
+    timely_counts: Sequence[int], unpinned_count: int, policy: Policy
+) -> int:
     """Return the count to plan for. It sets the threshold, and so the state where SOMP stops.
 
     Awaited receivers count unless they missed every deadline in the later half of the iterations.
     With a fixed window, a periodic count could differ from every prediction.
     """
     start, count = (len(timely_counts) + 1) // 2, policy.expected_count
-    if len(timely_counts) >= _MAX_EARLY_PLAN_COUNT + 2:  # Two ran to their deadlines.
+    if len(timely_counts) >= unpinned_count:
         count = min(count, max(timely_counts[start:]))
     return max(count, timely_counts[-1])
 

@@ -1,7 +1,7 @@
 """One frame's state machine: whom to ask, and when to go on without the rest. No I/O.
 
-The second query is planned as soon as most receivers have answered, and goes to all of them. Late
-answers still join the earlier iterations, so only the last iteration excludes anyone.
+A query is planned as soon as most answers show that it is needed, and goes to all receivers. Late
+answers still join the earlier iterations, so only the one that ends the frame excludes anyone.
 """
 
 import math
@@ -47,11 +47,11 @@ from spectrum_watch.solver.round_timer import RoundTimer
 PLANNING_FRACTION = 0.8
 """Of the awaited receivers. Fewer give more third iterations, and more take longer."""
 LATER_PLANNING_FRACTION = 0.95
-"""For the third query, which must predict close contests."""
+"""For the third query, unless `Policy.is_pipelined`."""
 PREVIEW_SHARE = 0.9
 """Of a query's preview fraction, so that a preview does not wait for the last aggregator."""
-MAX_UNPINNED_ITERATION_COUNT = 4
-"""The verifier starts again whenever the contributors change, so later ones only shrink."""
+FIRST_URGENT_ITERATION = 4
+"""By then a live frame blocks the log, so its queries are never narrow, and await no tick."""
 MAX_CHEAP_PATH_DELAY_S = 0.005
 """Over a longer path, wider queries and a cutoff are worth the round trips that they save."""
 
@@ -107,20 +107,31 @@ class Attempt:
         self._wait = None if self._is_old else NORMAL
         """None for an old frame, which counts rounds."""
         self.exchanges: list[Exchange] = []
-        self._result: Occupancy | None = None
-        """What the last iteration verified when it was last evaluated."""
+        self._final: Exchange | None = None
+        """The one that has ended the frame."""
         self._shortfall: NoQuorum | None = None
         self._repeat_time = now + context.budget_s
-        self.is_solved = False
         self.is_done = False
         """Whether it is solved, and awaits no answer that could improve the result."""
         self._timeline = Timeline()
         self.outbox: list[Message] = []
 
     @property
+    def is_solved(self) -> bool:
+        return self._final is not None
+
+    @property
     def is_hurried(self) -> bool:
         """Whether it plans from part of the answers, which costs CPU time but saves waiting."""
         return self._wait is NORMAL and not self._context.view.is_behind
+
+    @property
+    def _is_late(self) -> bool:
+        return self._is_old or self._context.view.is_behind
+
+    @property
+    def is_urgent(self) -> bool:
+        return not self._is_late and len(self.exchanges) >= FIRST_URGENT_ITERATION
 
     @property
     def timer(self) -> RoundTimer | None:
@@ -134,8 +145,10 @@ class Attempt:
         if not self.exchanges:
             self._ask_first_query(now)
         exchange = self.exchanges[-1]
-        if self.is_solved:
-            self._improve_result(exchange)
+        if self._final:
+            self._improve_result(self._final)
+            return math.inf
+        if any(self._check_replaced(item, now) for item in self.exchanges):
             return math.inf
         if len(self.exchanges) == 1:  # A receiver that joined later would need another scan.
             exchange.add_receivers(self._get_available_receivers())
@@ -165,16 +178,26 @@ class Attempt:
         exchange.is_previewed = True
         if not is_query_refuted(shape, exchange.iteration, expected.bit_count()):
             return False
-        self._enter_stage(Stage.VERIFICATION, now)
-        query = self._search.plan_query(
-            self._start_evaluation(exchange), self._choose_policy(expected)
-        )
-        self._ask_query(query, exchange.asked, now)
+        self._ask_next_query(exchange, now)
         return True
+
+    def _check_replaced(self, exchange: Exchange, now: float) -> bool:
+        """Return whether `exchange` ends the frame, although its earlier answers did not.
+
+        Its query was planned for all receivers, so each late answer makes that more likely.
+        """
+        if not exchange.is_replaced:
+            return False
+        awaited = self._get_awaited_receivers(exchange)
+        is_due = self._is_complete(exchange, awaited, now) and self._can_exclude(exchange, awaited)
+        if is_due and self._verify_answers(exchange):
+            self._finish_frame(exchange, awaited, now, is_timed_out=False)
+        return self.is_solved
 
     def _await_quorum(self, exchange: Exchange, now: float) -> float:
         """Only the coordinator gives up on a frame, so tell it what is missing."""
-        context, quorum, replies = self._context, self.order.quorum, self._summarize_replies()
+        context, quorum = self._context, self.order.quorum
+        replies = self._summarize_replies(exchange)
         possible = replies.holding | replies.expected & ~context.suspects[EXTENDED]
         unasked = self._enabled & context.connected & ~exchange.asked & ~context.suspects[EXTENDED]
         first = find_first_exchange(self.exchanges)
@@ -207,34 +230,25 @@ class Attempt:
         return now
 
     def _await_stragglers(self, exchange: Exchange, now: float) -> float:
-        awaited, budget = self._get_awaited_receivers(exchange), self._context.participation_budget
-        count, missing_count = exchange.replies.contributors.bit_count(), awaited.bit_count()
+        awaited = self._get_awaited_receivers(exchange)
         deadline = short_deadline = math.inf
         if self._wait is NORMAL:
             deadline, short_deadline = (self._get_deadline(x, exchange) for x in (NORMAL, SHORT))
         is_timed_out = (self._wait is not NORMAL or now >= deadline) and self._check_timer(
             exchange, now
         )
-        missing_fraction = missing_count / (count + missing_count)
-        cutoff_time = self._get_cutoff_time(exchange, missing_fraction)
-        is_overdue = now >= short_deadline
-        is_due = not awaited or now >= deadline or is_timed_out
-        is_due |= is_overdue and budget.can_afford(missing_fraction)
-        fraction = PLANNING_FRACTION if len(self.exchanges) == 1 else LATER_PLANNING_FRACTION
-        # A later query is planned for all receivers, so it may fail only because some are missing.
-        may_plan = 1 - missing_fraction >= fraction or (is_overdue and len(self.exchanges) == 1)
+        cutoff_time = self._get_cutoff_time(exchange, exchange.compute_missing_fraction(awaited))
+        is_due = now >= deadline or is_timed_out or self._is_complete(exchange, awaited, now)
         may_finish = is_timed_out or self._can_exclude(exchange, awaited)
-        if (is_due or now >= cutoff_time) and (may_finish or not self._result):
-            self._evaluate_answers(
-                exchange, awaited, now, is_early=not is_due, may_plan=is_due or may_plan
-            )
-            if self._result and may_finish:
-                self._enter_stage(Stage.VERIFICATION, now)
-                self._finish_frame(exchange, self._result, missing_fraction, is_timed_out, now)
-                if self.is_solved:
-                    return math.inf
-        elif self.is_hurried and not exchange.evaluated_count and may_plan:
-            self._evaluate_answers(exchange, awaited, now, is_early=True, may_plan=True)
+        if (is_due or now >= cutoff_time) and (may_finish or not exchange.result):
+            self._enter_stage(Stage.VERIFICATION, now)
+            if self._verify_answers(exchange) and may_finish:
+                self._finish_frame(exchange, awaited, now, is_timed_out=is_timed_out)
+        if self.is_solved:
+            return math.inf
+        if not exchange.result and (is_due or self._check_early(exchange, awaited, now)):
+            exchange.is_replaced = self.is_hurried and len(self.exchanges) > 1
+            self._ask_next_query(exchange, now)
         if exchange is self.exchanges[-1]:
             self._enter_stage(Stage.STRAGGLERS, now)
             self._timeline.awaited = awaited
@@ -245,6 +259,30 @@ class Attempt:
                 exchange.repeat_receivers(postponed)
             times.append(self._repeat_time)
         return min((time for time in times if time > now), default=math.inf)
+
+    def _is_complete(self, exchange: Exchange, awaited: int, now: float) -> bool:
+        """Return whether nobody is awaited, or so few that a short wait may end."""
+        missing_fraction = exchange.compute_missing_fraction(awaited)
+        return not awaited or (
+            self._wait is NORMAL
+            and now >= self._get_deadline(SHORT, exchange)
+            and self._context.participation_budget.can_afford(missing_fraction)
+        )
+
+    def _check_early(self, exchange: Exchange, awaited: int, now: float) -> bool:
+        """Return whether most answers to `exchange` show that another query is needed."""
+        if exchange.is_checked or not self.is_hurried:
+            return False
+        is_first, search = len(self.exchanges) == 1, self._search
+        policy = self._choose_policy(exchange.replies.contributors | awaited)
+        fraction = PLANNING_FRACTION if is_first or policy.is_pipelined else LATER_PLANNING_FRACTION
+        # A later query is planned for all receivers, so it may fail only because some are missing.
+        is_overdue = is_first and now >= self._get_deadline(SHORT, exchange)
+        if 1 - exchange.compute_missing_fraction(awaited) < fraction and not is_overdue:
+            return False
+        exchange.is_checked, iterations = True, self._start_evaluation(exchange)
+        is_hint = is_first and not search.is_final_query(iterations[0].query)
+        return is_hint or not search.requires_all_replies(iterations, policy)
 
     def _can_exclude(self, exchange: Exchange, awaited: int) -> bool:
         """Return whether a deadline may exclude `awaited`.
@@ -310,61 +348,53 @@ class Attempt:
             round_trip_s = max(round_trip_s, exchange.quorum_at - asked_at)
         return wait.get_deadline(self._context.budget_s, round_trip_s, self._ended_at, asked_at)
 
-    def _evaluate_answers(
-        self, exchange: Exchange, awaited: int, now: float, *, is_early: bool, may_plan: bool
-    ) -> None:
-        """Set the result or ask the next query, or neither if the awaited answers will do."""
-        search, contributors = self._search, exchange.replies.contributors
-        if (self._result or is_early) and exchange.evaluated_count == contributors.bit_count():
-            return
+    def _verify_answers(self, exchange: Exchange) -> Occupancy | None:
+        if exchange.evaluated_count != (count := exchange.replies.contributors.bit_count()):
+            exchange.evaluated_count = count
+            exchange.result = self._search.verify_frame(self._start_evaluation(exchange))
+        return exchange.result
+
+    def _ask_next_query(self, exchange: Exchange, now: float) -> None:
         self._enter_stage(Stage.VERIFICATION, now)
-        iterations = self._start_evaluation(exchange)
-        is_hint = (
-            is_early and len(iterations) == 1 and not search.is_final_query(iterations[0].query)
-        )
-        self._result = None if is_hint else search.verify_frame(iterations)
-        policy = self._choose_policy(contributors | awaited)
-        if (
-            self._result
-            or not may_plan
-            or (is_early and not is_hint and search.requires_all_replies(iterations, policy))
-        ):
-            return
+        search, iterations = self._search, self._start_evaluation(exchange)
+        contributors = exchange.replies.contributors
+        policy = self._choose_policy(contributors | self._get_awaited_receivers(exchange))
         query, asked = search.plan_query(iterations, policy), exchange.asked
         if len(iterations) == 1:
             self._report_plan(exchange, search.get_prediction(query))
         if self._wait is not NORMAL:  # Whoever has outlasted a long wait causes no other.
             asked = contributors
-        elif len(iterations) >= MAX_UNPINNED_ITERATION_COUNT and not is_audit(query):
+        elif search.requires_fixed_contributors(iterations, policy) and not is_audit(query):
             self._wait = EXTENDED
             asked = contributors | self._get_awaited_receivers(exchange)
         self._ask_query(query, asked, now)
 
-    def _start_evaluation(self, exchange: Exchange) -> list[AnyIteration]:
-        exchange.evaluated_count = exchange.replies.contributors.bit_count()
+    def _start_evaluation(self, last: Exchange) -> list[AnyIteration]:
         self._context.evaluation_count += 1
-        return [item.iteration for item in self.exchanges if item.iteration]
+        return [item.iteration for item in self._list_exchanges(last) if item.iteration]
+
+    def _list_exchanges(self, last: Exchange) -> list[Exchange]:
+        return self.exchanges[: self.exchanges.index(last) + 1]
 
     def _finish_frame(
-        self,
-        exchange: Exchange,
-        result: Occupancy,
-        missing_fraction: float,
-        is_timed_out: bool,
-        now: float,
+        self, exchange: Exchange, awaited: int, now: float, *, is_timed_out: bool
     ) -> None:
-        """Report `result`, unless the healthy receivers that it lacks must be awaited."""
+        """Report any result, unless the healthy receivers that it lacks must be awaited."""
+        if (result := exchange.result) is None:
+            return
         context, first = self._context, find_first_exchange(self.exchanges).replies
         healthy = context.connected & ~context.suspects[EXTENDED]
         missing = (first.contributors | first.silent) & healthy & ~exchange.replies.contributors
         probability = result.estimate_change_probability(missing.bit_count())
         short_deadline = self._get_deadline(SHORT, exchange)
+        # A frame with time to spare awaits retransmissions, and leaves the reserve to later ones.
+        reserve_time = self._ended_at + NORMAL.frame_budgets * context.budget_s
         if (
             self._wait is NORMAL
             and exchange.replies.silent & healthy
             and not is_timed_out
             and not context.mismatch_budget.can_afford(
-                probability, uses_reserve=now >= short_deadline
+                probability, uses_reserve=now >= max(short_deadline, reserve_time)
             )
         ):
             return
@@ -372,19 +402,18 @@ class Attempt:
             context.cutoff.record_frame(short_deadline - self._ended_at)
         context.mismatch_budget.record_map(probability)
         context.deadline_budget.record_map(missing.bit_count() / exchange.asked.bit_count())
-        context.participation_budget.record_map(missing_fraction)
-        self.is_solved = True
+        context.participation_budget.record_map(exchange.compute_missing_fraction(awaited))
+        self._final = exchange
         self.is_done = self._is_old or not self._may_improve(exchange)
-        self._report_result(result)
+        self._report_result(exchange, result)
 
     def _improve_result(self, exchange: Exchange) -> None:
         """Maps leave in order, so a frame behind an unfinished one need not exclude anyone."""
         if not self._get_awaited_receivers(exchange):
             self.is_done = not self._may_improve(exchange)
-            if exchange.replies.contributors.bit_count() > exchange.evaluated_count and (
-                result := self._search.verify_frame(self._start_evaluation(exchange))
-            ):
-                self._report_result(result)
+            has_grown = exchange.replies.contributors.bit_count() > exchange.evaluated_count
+            if has_grown and (result := self._verify_answers(exchange)):
+                self._report_result(exchange, result)
 
     def _may_improve(self, exchange: Exchange) -> bool:
         """Waiting costs nothing by then, so it includes the suspects that have kept pace."""
@@ -406,15 +435,14 @@ class Attempt:
         self._enter_stage(Stage.QUORUM if len(self.exchanges) > 1 else Stage.MEASUREMENT, now)
 
     def _choose_policy(self, expected: int) -> Policy:
-        view = self._context.view
-        is_short_of_cpu = self._is_old or view.is_congested or view.is_behind
-        return Policy(expected.bit_count(), self._context.is_distant and not is_short_of_cpu)
+        view, is_costly = self._context.view, self._context.is_distant and not self._is_late
+        is_urgent = len(self.exchanges) + 1 >= FIRST_URGENT_ITERATION
+        return Policy(expected.bit_count(), is_costly, view.is_congested and not is_urgent)
 
-    def _summarize_replies(self) -> Replies:
-        """Return the last iteration's replies, with what only the earlier ones have shown."""
-        last = self.exchanges[-1].replies
-        summary = Replies(last.pending & self._context.connected, last.contributors)
-        for exchange in self.exchanges:
+    def _summarize_replies(self, last: Exchange) -> Replies:
+        """Return the replies to `last`, with what only the earlier iterations have shown."""
+        summary = Replies(last.replies.pending & self._context.connected, last.replies.contributors)
+        for exchange in self._list_exchanges(last):
             summary.outcomes[Outcome.WAITING] &= ~exchange.asked
             summary.outcomes[Outcome.DELAYED] = summary.outcomes[Outcome.IMMINENT] = 0
             for outcome, receivers in exchange.replies.outcomes.items():
@@ -426,8 +454,8 @@ class Attempt:
         hint = encode_hint(prediction) if prediction else b""
         self.outbox.append(Planned(self.order.attempt, contributors, hint))
 
-    def _report_result(self, result: Occupancy) -> None:
-        replies, spans = self._summarize_replies().encode(), self._timeline.spans
+    def _report_result(self, exchange: Exchange, result: Occupancy) -> None:
+        replies, spans = self._summarize_replies(exchange).encode(), self._timeline.spans
         data = encode_occupancy(result), b"" if result.is_covariance else encode_hint(result)
         self.outbox.append(Solved(self.order.attempt, replies, *data, len(self.exchanges), spans))
 

@@ -8,6 +8,7 @@ from spectrum_watch.protocol.fusion import PROVISIONAL_OUTCOMES, Outcome
 from spectrum_watch.protocol.replies import Replies
 from spectrum_watch.recovery.covariance.query import AnyQuery
 from spectrum_watch.recovery.methods import AnyIteration, create_iteration
+from spectrum_watch.recovery.occupancy import Occupancy
 from spectrum_watch.recovery.planner import get_preview_fraction
 from spectrum_watch.recovery.query import Query
 from spectrum_watch.recovery.statistics import Shape
@@ -40,13 +41,21 @@ class Exchange:
     timer: RoundTimer | None = None
     """Of the wait for a quorum, and then of that for the other receivers."""
     evaluated_count: int = 0
-    """How many contributors it had when it was last evaluated."""
+    result: Occupancy | None = None
+    """What it verified when it last had `evaluated_count` contributors."""
     is_previewed: bool = False
+    is_checked: bool = False
+    """Whether most answers have shown if the next query is needed."""
+    is_replaced: bool = False
+    """The next query has been asked, but this one may still end the frame with more answers."""
 
     @property
     def preview_fraction(self) -> float:
         """The fraction of the answers that may show that `query` is insufficient, or else 1."""
         return get_preview_fraction(self.query) or 1.0
+
+    def compute_missing_fraction(self, awaited: int) -> float:
+        return awaited.bit_count() / max((self.replies.contributors | awaited).bit_count(), 1)
 
     def add_receivers(self, receivers: int) -> None:
         self.replies.pending |= receivers & ~self.asked

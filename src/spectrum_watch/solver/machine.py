@@ -271,6 +271,7 @@ class Solver(StateMachine):
             solve.accepts_unproven,
             attempt.is_hurried,
             exchange.preview_fraction,
+            attempt.is_urgent,
         )
 
     def _send_orders(self, view: View, number: int, link: _AggregatorLink, now: float) -> None:
