@@ -409,6 +409,9 @@ def _count_visits(
     after a first skip to `step` with `ceiling`."""
     members, steps, terms = sampler.members, sampler.steps, sampler.path_terms
     is_target = trunk.base_size + step > trunk.start_size
+    # These skips depend only on the contenders, in the dimensions that the base leaves.
+    first, end = trunk.base_size, sampler.contenders[-1] + 1 if len(sampler.contenders) else 0
+    reduced = Criterion(criterion.projection_count - first, *criterion[1:])
     while step < length:
         row, best_term = steps[step]["row"], steps[step]["best_term"]
         size, is_stop = trunk.base_size + step, is_target or step == length - 1
@@ -420,8 +423,9 @@ def _count_visits(
             is_target_eligible = is_on_trunk or target >= length - _MAX_TARGET_COUNT
             if is_target_eligible and step >= steps[target]["min_skip_start"]:
                 skip_ceiling = compute_skip_ceiling(
-                    criterion, members[row], terms[step], members[target_row], terms[target],
-                    trunk.prefix_terms,
+                    reduced, members[row, first:end], terms[step, first:end],
+                    members[target_row, first:end], terms[target, first:end],
+                    trunk.prefix_terms[first:end],
                 )  # fmt: skip
         if size > trunk.start_size or not skip_ceiling:  # A first skip needs no start terms.
             is_contested = best_term - 1 > (criterion.threshold - 1) / 2
