@@ -40,7 +40,9 @@ HISTORY_LENGTH = 3
 _INTERCEPT, _SHARED_MASKING, _CARRIER_MASKING, _FIXED_FEATURE_COUNT = range(
     HISTORY_LENGTH, HISTORY_LENGTH + 4
 )
-_MAX_OBSERVATION_COUNT = 96  # Per channel.
+_MAX_OBSERVATION_COUNT = 256
+"""Per channel; the latest are kept. The last iteration can have 100 states and lack the slow
+receivers, so the earlier, complete ones must fit too."""
 _MAX_LOGARITHM = 20.0
 _BLOCK_SIZE = 16  # The observations in one vector.
 _MIN_VARIANCE_FRACTION = 1e-6  # Of the prior variance. Below it, float32 rounding dominates.
