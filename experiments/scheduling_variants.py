@@ -59,6 +59,7 @@ SETTINGS = {
     "release": (pacing, "RELEASE_TIME_S"),
     "pipelined": (planner, "_MAX_PIPELINED_PLAN_COUNT"),
     "urgent": (attempt, "FIRST_URGENT_ITERATION"),
+    "fast": (tasks, "LATE_FAST_FRACTION"),
     "preview": (preview, "MAX_FRACTION"),
     "congested": (pacing, "CONGESTED_QUEUEING_TICKS"),
     "hold": (pacing, "MAX_CONGESTION_S"),

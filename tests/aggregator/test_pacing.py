@@ -4,7 +4,12 @@ import numpy as np
 import pytest
 
 from spectrum_watch.aggregator.credits import PATH_SAMPLE_COUNT, CreditTable
-from spectrum_watch.aggregator.pacing import MAX_PERIOD, SUSTAINED_SAMPLE_COUNT, Pacing
+from spectrum_watch.aggregator.pacing import (
+    MAX_PERIOD,
+    MAX_UNPACED_RECEIVER_COUNT,
+    SUSTAINED_SAMPLE_COUNT,
+    Pacing,
+)
 
 TICK_S = 0.01
 PATH_DELAYS_S = np.array([0.012] * 10 + [0.025] * 8 + [0.045] * 2)
@@ -12,7 +17,7 @@ IDS = np.arange(len(PATH_DELAYS_S))
 
 
 def create_pacing(queueing_s):
-    pacing = Pacing(TICK_S)
+    pacing = Pacing(TICK_S, len(IDS))
     for _ in range(SUSTAINED_SAMPLE_COUNT):
         pacing.add_queueing_sample(queueing_s, 0)
     pacing.assign_periods(IDS, PATH_DELAYS_S, PATH_DELAYS_S)
@@ -38,12 +43,12 @@ def test_fast_links_take_turns_and_the_slowest_skip_no_tick():
     assert due[:, -2:].all()
 
 
-def test_only_links_that_stay_ahead_skip_a_tick_without_queueing():
-    assert list(list_due_links(0.004).sum(axis=0)) == [30] * 10 + [60] * 10
+def test_no_link_skips_a_tick_without_queueing():
+    assert list_due_links(0.004).all()
 
 
 def test_level_rises_with_sustained_queueing_and_falls_gradually():
-    pacing, levels = Pacing(TICK_S), []
+    pacing, levels = Pacing(TICK_S, len(IDS)), []
     for now, queueing_s in [(0, 0.002), (1, 1.0), (1.02, 1.0), (1.04, 1.0), (1.1, 0), (30, 0)]:
         pacing.add_queueing_sample(queueing_s, now)
         levels.append(pacing.level)
@@ -66,6 +71,11 @@ def test_round_trip_follows_a_slower_link_at_once_and_the_path_delay_no_retransm
     assert measure_delays([0.09, 0.08, 0.07, 0.06, 0.05]) == pytest.approx((0.05, 0.02))
 
 
+def test_large_fleet_is_paced_without_queueing():
+    assert Pacing(TICK_S, MAX_UNPACED_RECEIVER_COUNT).level == 0
+    assert Pacing(TICK_S, MAX_UNPACED_RECEIVER_COUNT + 1).level == 1
+
+
 @pytest.mark.parametrize(("queueing_s", "critical_count"), [(0, 10), (0.01, 10), (0.02, 0)])
 def test_urgent_query_awaits_no_tick_on_the_slower_links_unless_answers_queue(
     queueing_s, critical_count
@@ -74,23 +84,20 @@ def test_urgent_query_awaits_no_tick_on_the_slower_links_unless_answers_queue(
 
 
 def test_ticks_lead_by_less_than_the_shortest_one_way_delay():
-    pacing = Pacing(TICK_S)
+    pacing = Pacing(TICK_S, len(IDS))
     pacing.assign_periods(IDS, PATH_DELAYS_S, PATH_DELAYS_S)
     assert 0 < pacing.get_lead_s(0) < pacing.get_lead_s(1) < PATH_DELAYS_S.min() / 2
 
 
-@pytest.mark.parametrize(
-    ("queueing_s", "is_active"), [(0.02, lambda x: x.is_congested), (0.0061, lambda x: x.level)]
-)
-def test_remedy_lasts_longer_each_time_that_the_queue_returns(queueing_s, is_active):
-    pacing, now, durations_s = Pacing(TICK_S), 1.0, []
+def test_queries_stay_narrow_for_longer_each_time_that_the_queue_returns():
+    pacing, now, durations_s = Pacing(TICK_S, 800), 1.0, []
     for pause_s in 0, 1, 1, 1, 1, 20:
         now += pause_s
         for _ in range(3):
-            assert not is_active(pacing)
-            pacing.add_queueing_sample(queueing_s, now)
+            assert not pacing.is_congested
+            pacing.add_queueing_sample(0.02, now)
         started_at = now
-        while is_active(pacing):
+        while pacing.is_congested:
             now += 0.125
             pacing.add_queueing_sample(0, now)
         durations_s.append(now - started_at)

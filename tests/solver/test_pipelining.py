@@ -6,6 +6,7 @@ from spectrum_watch.configuration import Band, Timing
 from spectrum_watch.protocol.bitmaps import convert_to_bitmap
 from spectrum_watch.protocol.solving import Solved
 from spectrum_watch.protocol.traces import Stage
+from spectrum_watch.recovery import planner
 from spectrum_watch.recovery.methods import FrameSearch
 from spectrum_watch.solver import attempt
 from tests.coordinator.scripted_fleet import ACTIVE_CHANNEL, ScriptedCluster
@@ -15,7 +16,7 @@ RECEIVER_COUNT = 140
 FAST_S, SLOW_S, TICK_S, HOPS_S = 0.02, 0.07, 0.01, 0.002
 
 
-def run_fleet(monkeypatch, is_sufficient):
+def run_fleet(monkeypatch, is_sufficient, *, is_large=True):
     """Let only `is_sufficient` iterations verify, each with the second query.
 
     Return each frame's time from its second query to its result, and its iterations.
@@ -29,6 +30,8 @@ def run_fleet(monkeypatch, is_sufficient):
     }
     for name, function in replacements.items():
         monkeypatch.setattr(FrameSearch, name, function)
+    if is_large:
+        monkeypatch.setattr(planner, "_MIN_LARGE_FLEET_COUNT", RECEIVER_COUNT)
     monkeypatch.setattr(attempt, "MAX_CUTOFF_MISSING_FRACTION", 0)
     cluster, results = ScriptedCluster(RECEIVER_COUNT, Timing(), BAND), []
     cluster.set_connected(())  # A link that became slower would look like a queue.
@@ -70,3 +73,9 @@ def test_replaced_query_ends_the_frame_once_its_slow_answers_verify_it(monkeypat
 
 def test_frame_that_outlasts_the_pipelined_iterations_still_ends(monkeypatch):
     assert run_fleet(monkeypatch, lambda x: len(x) >= 14)[1] == {14}
+
+
+def test_small_fleet_plans_its_later_queries_from_all_answers(monkeypatch):
+    durations_s, counts = run_fleet(monkeypatch, lambda x: len(x) >= 5, is_large=False)
+    assert counts == {5}
+    assert min(durations_s) > 4 * SLOW_S

@@ -72,7 +72,7 @@ class Aggregator(StateMachine):
         self._table = TaskTable(Shape(band.projection_count, band.channel_count), self.counters)
         self._levels = LevelMerger(self.send)
         self._credits = CreditTable()
-        self._pacing = Pacing(self._tick_period_s)
+        self._pacing = Pacing(self._tick_period_s, len(configuration.receivers))
         self._healths: dict[int, Health] = {}
         self._linked = 0
         """The keys of `_healths`."""
@@ -247,8 +247,6 @@ class Aggregator(StateMachine):
         if tick > self._tick or tick < self._tick - 1:  # A new lead can repeat one.
             if self._table.tasks:
                 skipping = pacing.get_skipping(self._tick, tick)
-                if skipping and not pacing.level:  # A request also wakes a receiver's held tasks.
-                    skipping &= ~self._table.unawaited_receivers
                 due = self._assigned & ~skipping & ~(pacing.urgent * self._was_urgent_sent)
             if now >= self._idle_request_time:
                 self._idle_request_time = now + IDLE_REQUEST_PERIOD_S

@@ -11,8 +11,6 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import reduce
-from operator import or_
 
 from spectrum_watch.configuration import NodeId
 from spectrum_watch.protocol.bitmaps import encode_bitmap
@@ -89,12 +87,6 @@ class TaskTable:
     @property
     def report_time(self) -> float:
         return min([attempt.report_time for attempt in self._unreported], default=math.inf)
-
-    @property
-    def unawaited_receivers(self) -> int:
-        """Those with a pending task that does not await them."""
-        pending = [x.pending_receivers & ~x.timely_receivers for x in self.tasks.values()]
-        return reduce(or_, pending, 0)
 
     def open_task(
         self, solver: NodeId, order: Order, receivers: int, usable: int, suspects: int, now: float

@@ -148,9 +148,9 @@ class Policy:
 
     @property
     def is_pipelined(self) -> bool:
-        """Whether each query follows the fast links' answers. That takes more bytes, and a small
-        fleet has none to spare."""
-        return self.is_round_trip_costly and self.expected_count > _MAX_SMALL_FLEET_COUNT
+        """Whether each query follows the fast links' answers. In a smaller fleet those predict
+        too few contests (journal/bugs/scheduling/pipelining-in-a-small-fleet.md)."""
+        return self.is_round_trip_costly and self.expected_count >= _MIN_LARGE_FLEET_COUNT
 
     @property
     def budget(self) -> Budget:
@@ -298,8 +298,10 @@ def _choose_preview(previous: Query, policy: Policy) -> float | None:
 
     In a small fleet the threshold itself is about 10 sigma, so no score proves a clear channel.
     """
+    if policy.expected_count <= _MAX_SMALL_FLEET_COUNT:
+        return None
     hints = previous.hints if isinstance(previous, _AnnotatedQuery) else None
-    if policy.is_pipelined and hints and not hints.is_coherent:
+    if policy.is_round_trip_costly and hints and not hints.is_coherent:
         return choose_preview_fraction(hints.min_score)
     return None
 
