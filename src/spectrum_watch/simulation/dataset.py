@@ -1,9 +1,10 @@
 """Datasets: a directory of `matrices.npy`, `measurements.npy` and optional `occupancy.npy`."""
 
+import multiprocessing
 import shutil
 import tempfile
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
@@ -11,7 +12,9 @@ from typing import Any, Self
 import numpy as np
 from numpy.lib.format import open_memmap
 from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
 
+from spectrum_watch.cluster.capacity import count_cores
 from spectrum_watch.coordinator.similarity import SimilarityIndex
 from spectrum_watch.errors import InputError
 from spectrum_watch.protocol.bitmaps import iterate_bits
@@ -45,18 +48,11 @@ class Dataset:
 
     def check_matrices(self) -> None:
         """Refuse a matrix that a receiver would refuse, and two receivers with one matrix."""
-
-        def inspect_matrix(receiver_id: int) -> bytes:
-            try:
-                if defect := analyze_matrix(self.matrices[receiver_id]).defect:
-                    raise InputError(defect)
-            except InputError as error:
-                raise InputError(f"matrices.npy, receiver {receiver_id}: {error}") from None
-            return compute_fingerprint(self.matrices[receiver_id])
-
-        index = SimilarityIndex()
-        with ThreadPoolExecutor() as pool:
-            for item in enumerate(pool.map(inspect_matrix, range(len(self.matrices)))):
+        index, count = SimilarityIndex(), len(self.matrices)
+        # The analysis holds the GIL. Forked workers inherit the limit on BLAS threads.
+        pool = ProcessPoolExecutor(min(count_cores(), count), multiprocessing.get_context("fork"))
+        with threadpool_limits(1), pool:
+            for item in enumerate(pool.map(_inspect_matrix, range(count), self.matrices)):
                 index.add_fingerprint(*item)
         if duplicates := index.find_duplicates((1 << len(self.matrices)) - 1):
             second = next(iterate_bits(duplicates))
@@ -96,6 +92,16 @@ def write_dataset(
         # Not one rename: `directory` may be a mount point or the shell's working directory.
         for path in sorted(draft.iterdir(), reverse=True):  # `matrices.npy` comes last.
             path.replace(directory / path.name)
+
+
+def _inspect_matrix(receiver_id: int, matrix: NDArray[np.float32]) -> bytes:
+    """Return its fingerprint, unless a receiver would refuse it."""
+    try:
+        if defect := analyze_matrix(matrix).defect:
+            raise InputError(defect)
+    except InputError as error:
+        raise InputError(f"matrices.npy, receiver {receiver_id}: {error}") from None
+    return compute_fingerprint(matrix)
 
 
 def _load_array(path: Path, dtype: type[np.generic], shape: tuple[int | str, ...]) -> NDArray[Any]:
