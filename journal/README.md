@@ -22,6 +22,9 @@
 
 ## Fusion
 
+- [Structures that a matrix hides](decisions/fusion/hidden-structure.md)
+- [Deaf radios in a quiet band](decisions/fusion/deaf-radios-in-a-quiet-band.md)
+- [A plan's CPU time, and why hard frames' queries fail](decisions/fusion/plan-cost.md)
 - [Receivers correct their terms for the structure of their matrices](decisions/fusion/structured-matrices.md)
 - [Which recorded limits of detection can be fixed](decisions/fusion/remaining-detection-limits.md)
 - [Alternatives to the distributed design](decisions/fusion/alternatives.md)
@@ -84,6 +87,9 @@
 
 ## Performance
 
+- [Where the time goes on hard traffic](decisions/performance/time-of-hard-traffic.md)
+- [Hard traffic on separate machines](decisions/performance/hard-traffic-on-separate-machines.md)
+- [The CPU time of hard traffic](decisions/performance/cpu-of-hard-traffic.md)
 - [What the fixes of 1.1.0 cost at 800 receivers](decisions/performance/cost-of-1.1.0.md)
 - [Baseline](decisions/performance/baseline.md)
 - [What the cheaper frame gained at 800 receivers](decisions/performance/cost-of-a-frame.md)
@@ -110,6 +116,7 @@
 
 ## Receiver
 
+- [A receiver stores why a frame is absent](decisions/receiver/absent-frames.md)
 - [Every sample has the same weight](decisions/receiver/sdr-frame-boundaries.md)
 - [The answer kernels: explicit vectors, no allocation](decisions/receiver/answer-kernels.md)
 - [Compiled links, and who gets the cores](decisions/receiver/compiled-links.md)
@@ -127,6 +134,7 @@
 
 ## Scheduling
 
+- [Only one iteration waits for the slow links](decisions/scheduling/pipelining.md)
 - [Waits end on evidence about the receivers](decisions/scheduling/evidence.md)
 - [The tail of live frames: a cutoff, fewer repeated iterations, and results that outlast a leader](decisions/scheduling/cutoff.md)
 - [Deadlines](decisions/scheduling/deadlines.md)
